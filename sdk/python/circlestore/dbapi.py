@@ -163,6 +163,8 @@ class Connection:
         self._has_begun = False
         # The latest queries since the last transaction, from which the app may have computed the next one's values.
         self._lone_reads: deque[str] = deque(maxlen=_LONE_READS_KEPT)
+        # Their rows, from before this connection has synced to send an addition.
+        self._rows_of_lone_reads: Any = None
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
@@ -268,6 +270,7 @@ class Connection:
         ended, self._transaction, self._migration = (self._transaction, self._migration), None, None
         if self._has_begun:
             self._lone_reads.clear()
+            self._rows_of_lone_reads = None
         self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
         self._steps, self._steps_before, self._savepoints = [], 0, []
         return ended
@@ -352,6 +355,7 @@ class Connection:
             done = self._sql.query(statement.sql, values, AS_TUPLES)
             if not statement.reads_schema:
                 self._lone_reads.append(statement.sql)
+                self._rows_of_lone_reads = None
         else:
             done = self._run_in_write(statement, values, is_alone)
         if self._migration is None and not statement.reads_schema and (self._has_begun or self._is_revising):
@@ -478,6 +482,8 @@ class Connection:
         if self._migration is None:
             migration = Migration(self.device, self._schema_seen or self._schema_head(), self._idle_timeout)
             migration.adopt(self._steps, self._transaction, self._lone_reads)
+            migration.rows_at_start = self._rows_of_lone_reads or migration.rows_at_start
+            self._rows_of_lone_reads = migration.rows_at_start
             self._transaction, self._migration, self._steps = None, migration, migration.steps
         return self._migration
 

@@ -4,7 +4,7 @@ So a child stays if a later statement brings its parent's key back, and later st
 that would end otherwise for that reason cannot be a migration.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import pairwise
 from typing import Any
 
@@ -26,7 +26,9 @@ def deletes(statement: Statement) -> bool:
 class DeleteActions:
     """The references whose actions a transaction's deletes can have run so far."""
 
-    def __init__(self) -> None:
+    def __init__(self, transaction: Iterable[Statement]) -> None:
+        names = (statements.names(it.sql) for it in transaction if it.kind is Kind.SCHEMA)
+        self._dropped = {name for it in names if "DROP" in it and "ALTER" not in it for name in it}
         self._references: set[tuple[str, str]] = set()
         # No rehearsal shows the children in other people's circles.
         self._parents_of_hidden_rows: set[str | None] = set()
@@ -35,7 +37,8 @@ class DeleteActions:
         """Comes before each change of rows."""
         others = statements.names(statement.sql) - {statement.table}
         # A rebuild's copy has the same references, and their actions still run.
-        if not statement.copies and not deletes(statement) and any(child in others for child, _ in self._references):
+        read = others - self._dropped if statement.copies else others
+        if any(child in read for child, _ in self._references):
             raise _would_differ()
         if deletes(statement):
             reached = [statement.table]

@@ -67,7 +67,7 @@ class Migration:
         self._rehearsal: Any = None
         # The names in the queries that came before the transaction, and the rows that they had when it began.
         self._names_read_before: list[str] = []
-        self._rows_at_start: Any = None
+        self.rows_at_start: Any = None
 
     @property
     def only_adds(self) -> bool:
@@ -91,7 +91,7 @@ class Migration:
             self.steps.append(step)
         self._names_read_before = _names_in(earlier_reads)
         rows_at_start = transaction.roll_back_to_rows if transaction else self._device._sql.rows_read
-        self._rows_at_start = rows_at_start(self._names_read_before)
+        self.rows_at_start = rows_at_start(self._names_read_before)
 
     def change_schema(self, statement: Statement) -> None:
         """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
@@ -187,7 +187,7 @@ class Migration:
         earlier = self._names_read_before if self._may_replace_what_it_drops() else []
         # This comes first, so that no write can arrive unnoticed after the comparisons.
         read = self._device._sql.rows_read(earlier + _names_in(it.statement.sql for it in telling))
-        if earlier and self._device._sql.rows_read(earlier) != self._rows_at_start:
+        if earlier and self._device._sql.rows_read(earlier) != self.rows_at_start:
             raise _read_is_stale()
         with self._begun_again() as again:
             for step in telling:
@@ -205,7 +205,7 @@ class Migration:
         """Compares each run of changes, made one by one, with the migration up to there."""
         if not any(deletes(it.statement) for it in self.steps):
             return
-        actions = DeleteActions()
+        actions = DeleteActions(it.statement for it in self.steps)
         with self._begun_again() as again:
             steps = (it for it in self.steps if it.statement.kind is not Kind.READ)
             for kind, run in groupby(steps, lambda it: it.statement.kind):

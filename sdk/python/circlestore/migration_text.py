@@ -14,6 +14,10 @@ Query = Callable[[str, Sequence[Any]], list[tuple[Any, ...]]]
 # A migration's statement may have 10,000 tokens.
 _MERGED_TOKENS = 9000
 
+# What can give one row another result than the rest, by a value that it is matched against.
+_COMPARING = {"=", "==", "<", ">", "<=", ">=", "<>", "!=", "->", "->>", "IS", "IN", "BETWEEN", "LIKE", "GLOB", "CASE"}
+_COMPARING |= {"IIF", "IF", "NULLIF", "INSTR", "REPLACE", "JSON_EXTRACT", "JSONB_EXTRACT"}
+
 _COLUMNS = """SELECT name, pk = 1 AND upper(type) = 'INTEGER' AND max(pk) OVER () = 1 FROM pragma_table_info(?)
               WHERE name NOT GLOB 'circlestore__*' ORDER BY cid"""
 _DECLARED_KEY = "SELECT 1 FROM pragma_table_info(?) WHERE pk AND name NOT GLOB 'circlestore__*'"
@@ -118,7 +122,8 @@ def _can_single_out_a_row(tokens: list[str], identifying: set[str]) -> bool:
             and not " ".join(words[at + 2 : at + 5]).startswith(("IS NULL", "IS NOT NULL"))
             for at, (before, word, after) in enumerate(zip(words, words[1:], words[2:]))
         )
-        if any(is_compared) and any(map(statements.is_value, words[1:-1])):
+        compares = tokens[start].upper() == "WHERE" or not _COMPARING.isdisjoint(words)
+        if compares and any(is_compared) and any(map(statements.is_value, words[1:-1])):
             return True
     return False
 

@@ -169,6 +169,13 @@ class Migrations(RelayCase):
         convert()
         self.assertEqual(self.bo_reads("SELECT amount FROM dose"), [["3 g"]])
 
+    def test_the_sync_that_sends_an_addition_does_not_hide_a_stale_read(self):
+        self.bo_writes("UPDATE dose SET grams = 3")
+        conversion = "ALTER TABLE dose ADD amount", "UPDATE dose SET amount = '2 g' WHERE id = 1"
+        with self.assertRaises(dbapi.Error) as raised:
+            self.commit("SELECT grams FROM dose", *conversion, "ALTER TABLE dose DROP grams")
+        self.assertEqual((raised.exception.name, self.bo_reads("SELECT grams FROM dose")), ("Busy", [[3]]))
+
     def test_rows_that_a_delete_has_returned_count_as_read(self):
         self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
         self.ada.executescript("BEGIN; CREATE TABLE archive (id INTEGER PRIMARY KEY)")
@@ -202,6 +209,7 @@ class Migrations(RelayCase):
             self.ada.executescript("BEGIN; ALTER TABLE note ADD kind TEXT")
             self.assert_refused("SqlNotAllowed", self.ada.execute, f"UPDATE note SET kind = {rest}", values)
         self.commit("BEGIN", "ALTER TABLE note ADD kind TEXT", "UPDATE note SET kind = 'N-' || id WHERE body IS NOT NULL")
+        self.commit("ALTER TABLE note ADD short TEXT", "UPDATE note SET short = substr(id, 1, 8)")
 
     def test_a_migration_is_refused_if_its_delete_actions_would_differ_from_those_that_the_app_saw(self):
         self.commit("CREATE TABLE taken (id INTEGER PRIMARY KEY, dose INTEGER REFERENCES dose ON DELETE CASCADE)")
@@ -213,6 +221,8 @@ class Migrations(RelayCase):
             [delete, index, insert],
             [index, "REPLACE INTO dose (id) VALUES (1)"],
             [index, delete, "INSERT INTO dose VALUES (2, (SELECT count(*) FROM taken), '')"],
+            [index, delete, "INSERT INTO named SELECT id FROM taken"],
+            [index, delete, "DELETE FROM named WHERE name IN (SELECT id FROM taken)"],
         ):
             self.assert_refused("SqlNotAllowed", self.commit, "BEGIN", *program)
         self.commit("BEGIN", delete, "INSERT INTO dose (id) VALUES (2)", index)
@@ -233,7 +243,7 @@ class Migrations(RelayCase):
         self.ada.commit()
 
     def test_creating_a_search_that_exists_needs_no_relay(self):
-        self.create_twice(SEARCH + "CREATE TABLE IF NOT EXISTS main.dose (id PRIMARY KEY)")
+        self.create_twice(SEARCH.replace("label", "label, content = dose") + "CREATE TABLE IF NOT EXISTS main.dose (id PRIMARY KEY)")
 
     @unittest.expectedFailure
     def test_creating_a_searchs_trigger_that_exists_needs_no_relay(self):

@@ -369,7 +369,7 @@ fn someone_who_was_listed_by_her_user_id_is_a_leaver_like_any_other() {
     assert_eq!(agency.apply(&with_zed, &[])["reinstated"], 1);
     zed.sync();
 
-    let apply = ["directory", "apply", &agency.file(TEAMS), "--revoke"];
+    let apply = ["directory", "apply", &agency.file(TEAMS)];
     assert_warns(
         &agency.ada.link("laptop").ok(&apply),
         "still reads the store",

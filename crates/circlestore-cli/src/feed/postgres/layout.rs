@@ -55,7 +55,7 @@ pub struct CopiedColumn {
 
 impl Layout {
     /// Takes the copy's tables as PostgreSQL has them. A restore can leave them newer or older than the stored layout.
-    /// Their columns have no ids, and so are matched by name.
+    /// A column that it did not know has no id, and so is matched by name.
     pub fn look_again(&mut self, server: &Server) -> Result<()> {
         let select = "SELECT conrelid, substr(conname, length($2) + 1), relname::text,
               array_agg(attname::text ORDER BY attnum), array_agg(atttypid::regtype::text ORDER BY attnum)
@@ -82,7 +82,13 @@ impl Layout {
             .collect(),
             has_oversize: false,
         });
-        for table in tables {
+        for mut table in tables {
+            let stored = self.0.iter().filter(|it| it.id == table.id);
+            for known in stored.flat_map(|it| &it.columns) {
+                let is_it =
+                    |it: &&mut CopiedColumn| it.name == known.name && it.actual == known.actual;
+                (table.columns.iter_mut().filter(is_it)).for_each(|it| it.clone_from(known));
+            }
             self.0.retain(|it| it.oid != table.oid && it.id != table.id);
             self.0.push(table);
         }
@@ -194,18 +200,24 @@ impl CopiedTable {
         let delete = format!(
             "WITH gone AS (DELETE FROM {path} {picked} RETURNING 1) SELECT FROM gone LIMIT 1"
         );
+        // A server that keeps no counts gives NULL, which shows nothing.
+        let changed = "SELECT conname::text, CASE WHEN current_setting('track_counts')::bool
+              THEN pg_stat_get_xact_tuples_deleted(conrelid) + pg_stat_get_xact_tuples_updated(conrelid) END
+            FROM pg_catalog.pg_constraint WHERE confrelid = to_regclass($1) AND confdeltype IN ('c', 'n', 'd') ORDER BY oid";
+        let before = server.query(changed, &[&path])?;
         if server.query(&delete, parameters)?.is_empty() {
             return Ok(());
         }
-        let acting = "SELECT conname::text FROM pg_catalog.pg_constraint
-            WHERE confrelid = to_regclass($1) AND confdeltype IN ('c', 'n', 'd')";
-        match server.query(acting, &[&path])?.first() {
-            Some(key) => Err(PostgresError::Refused(format!(
-                "rows of {path} must be replaced or hidden, which would run the ON DELETE of {} (drop that foreign key meanwhile)",
-                key.get::<_, &str>(0)
-            )).into()),
-            None => Ok(()),
+        for (before, after) in before.iter().zip(server.query(changed, &[&path])?) {
+            let (key, count): (&str, Option<i64>) = (before.get(0), before.get(1));
+            if count.is_none() || count != after.get(1) {
+                return Err(PostgresError::Refused(format!(
+                    "rows of {path} must be replaced or hidden, which would run the ON DELETE of {key} (drop that foreign key meanwhile)"
+                ))
+                .into());
+            }
         }
+        Ok(())
     }
 
     fn reuse_for(&mut self, server: &Server, new: &FeedTable) -> Result<()> {

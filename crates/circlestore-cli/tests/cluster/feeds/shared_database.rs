@@ -16,6 +16,7 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         a_replaced_column_keeps_its_unique_index_and_no_swap_cascades,
         a_row_that_is_too_large_is_kept_apart,
         no_replacement_cascades_into_another_table,
+        copying_again_keeps_views_indexes_and_unused_foreign_keys,
         tables_that_a_restored_layout_does_not_match_are_copied_again,
         an_index_outlasts_a_new_key_behind_an_unread_migration,
         no_commit_has_half_of_a_write_while_a_circle_reloads,
@@ -256,6 +257,26 @@ fn no_replacement_cascades_into_another_table(target: &Target) {
     agency.ben.ok(&["feed", "copy", "--drop"]);
     assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
     assert_eq!(target.rows("SELECT count(*) FROM invoice"), ["1"]);
+}
+
+fn copying_again_keeps_views_indexes_and_unused_foreign_keys(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER, note TEXT)",
+        &[],
+    );
+    agency.write("INSERT INTO shift VALUES (1, 7.5, '')");
+    target.once(&agency.ben).ok();
+    target.rows(
+        "CREATE VIEW total AS SELECT sum(hours) FROM shift; CREATE INDEX by_note ON shift (note);
+         CREATE TABLE invoice (shift bytea REFERENCES shift ON DELETE CASCADE)",
+    );
+    agency.migrate("ALTER TABLE shift RENAME note TO remark");
+    agency.ben.ok(&["feed", "copy", "--drop"]);
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT *, to_regclass('by_note') FROM total"),
+        ["7.5|by_note"]
+    );
 }
 
 fn tables_that_a_restored_layout_does_not_match_are_copied_again(target: &Target) {

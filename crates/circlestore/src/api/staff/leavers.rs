@@ -82,9 +82,7 @@ impl Planner<'_> {
             true => self.shut_out(&leavers, now_ms),
             false => BTreeSet::new(),
         };
-        if self.options.revokes_leavers {
-            self.note_never_listed(&leavers);
-        }
+        self.note_never_listed(&leavers);
         self.plan.summary.leavers = still_in.len();
         self.plan.summary.revoked = losers.len();
 
