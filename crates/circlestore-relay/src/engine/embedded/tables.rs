@@ -35,7 +35,7 @@ const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
     // To format 7.
     "",
     // To format 8. A folder that has been used may have left any mirror, since earlier formats kept no record of that.
-    "CREATE TABLE left_mirrors (id TEXT NOT NULL);
+    "CREATE TABLE IF NOT EXISTS left_mirrors (id TEXT NOT NULL);
     INSERT INTO left_mirrors SELECT 'any' FROM commits WHERE count > 0;",
 ];
 
