@@ -15,8 +15,8 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) use self::suspension::Suspensions;
 pub use self::migrations::{MigrationLink, SchemaStanding};
+pub(super) use self::suspension::Suspensions;
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
