@@ -486,7 +486,8 @@ fn settle_queued(
                 return Ok(true);
             }
             Part::Missing => is_out_of_sight = false,
-            Part::Left => is_out_of_sight &= batch.sync_state.rosters.chain(audience).is_some(),
+            // A circle with no roster here need not be lost. A snapshot may have forgotten the user.
+            Part::Left => {}
         }
     }
     // A source may have it, and the relay has no receipt to show for that.
