@@ -177,9 +177,10 @@ impl Checker {
         }
     }
 
-    /// A relay that starts again knows of no earlier connection.
+    /// A relay that starts again knows of no earlier connection, and judges a repeated removal anew.
     pub fn forget_connections_to(&mut self, relay: usize) {
         (self.key_holders.silence.welcomed).retain(|(to, _), _| *to != relay);
+        (self.key_holders.silence.removals).retain(|(to, _), _| *to != relay);
     }
 }
 
