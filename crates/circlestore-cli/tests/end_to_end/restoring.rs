@@ -87,7 +87,8 @@ fn a_mistaken_delete_is_restored_however_much_it_set_aside() {
     }
     ada.write("UPDATE visit SET after = iif(id = 299, 298, id + 1)");
     sync(&[&ada, &outsider]);
-    let before = ada.status()["audiences"][&team]["digest"].clone();
+    let notes = "SELECT circle, id, visit, quote(body) AS body FROM note ORDER BY id";
+    let before = ada.rows(notes);
     let delete = outsider.write("DELETE FROM visit");
     sync(&[&outsider, &ada]);
     assert_eq!(
@@ -97,7 +98,8 @@ fn a_mistaken_delete_is_restored_however_much_it_set_aside() {
 
     assert_eq!(ada.change(&["conflicts", "restore", &delete]), "applied");
     sync(&[&ben, &outsider]);
-    assert_eq!(ben.status()["audiences"][&team]["digest"], before);
+    assert!(ben.rows(notes) == before);
+    assert_eq!(ben.count("circlestore_conflicts"), 0);
     assert_eq!(
         outsider.count("visit WHERE after NOT NULL AND length(plan) = 10000"),
         300
@@ -137,7 +139,10 @@ fn a_parent_or_a_cycle_of_parents_that_is_larger_than_a_write_is_restored() {
     // edited.
     let deleted = outsider.write("DELETE FROM scan WHERE id = 1");
     sync(&[&outsider, &ada]);
-    outsider.write("INSERT INTO scan VALUES (1, NULL, x'', 'edited'), (2, NULL, x'00', NULL)");
+    outsider.ok(&["undo", &deleted]);
+    outsider.write(
+        "UPDATE scan SET pair = NULL, front = iif(id = 1, x'', x'00'), back = iif(id = 1, 'edited', NULL)",
+    );
     sync(&[&outsider, &ada]);
     ada.field(&["conflicts", "restore", &deleted], "id");
     sync(&[&ada, &outsider]);

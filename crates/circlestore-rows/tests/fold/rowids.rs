@@ -240,8 +240,11 @@ fn search_by_bound_rowids(column: &str) {
     let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
     writer.rows.start_capture().unwrap();
     for slug in ["warfarin", "aspirin"] {
-        let page = (writer.rows).execute("INSERT INTO page VALUES (?)", &[slug.into()]);
-        let row = [page.unwrap().last_insert_rowid.unwrap().into(), slug.into()];
+        let page = (writer.rows).execute(
+            "INSERT INTO page VALUES (?) RETURNING rowid",
+            &[slug.into()],
+        );
+        let row = [page.unwrap().rows[0][0].clone(), slug.into()];
         let index = "INSERT INTO page_search (rowid, body) VALUES (?, ?)";
         writer.rows.execute(index, &row).unwrap();
     }

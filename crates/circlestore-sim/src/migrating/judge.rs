@@ -148,6 +148,12 @@ impl Judge {
             .rfind(|it| matches!(it[0].action, Action::Insert(_)));
         left.zip(came).is_some_and(|(left, came)| {
             let (left, came) = (left[0].shape, came[0].shape);
+            // Readers follow a primary key even while nothing references it, and once it is converted back.
+            let is_keyed_alike = |it: Shape| it.spelling_of_keys() == self.shape.spelling_of_keys();
+            let (references_code, _) = self.shape.spelling_of_references();
+            if !references_code && is_keyed_alike(left) && is_keyed_alike(came) {
+                return true;
+            }
             let mut later = self
                 .migrations
                 .iter()
