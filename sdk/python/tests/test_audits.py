@@ -29,4 +29,5 @@ class Audits(RelayCase):
         relay.stdout.readline()
         self.command("-C", "ada", "restart")
         with Device.open(self.folder / "ada") as ada:
+            ada.sync()
             self.assertIsNotNone(ada.log().lost_through)

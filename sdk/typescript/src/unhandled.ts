@@ -3,25 +3,32 @@
 export class UnhandledRejections {
   /** Each reason, under its promise where the platform names that. */
   readonly #reasons = new Map<unknown, unknown>();
-  readonly #listening = new AbortController();
+  readonly #unlisteners: (() => void)[] = [];
 
   /** Listens until `stop`, without changing what the platform does about them. */
   constructor() {
-    const { signal } = this.#listening;
     const note = (reason: unknown, promise: unknown) => void this.#reasons.set(promise, reason);
     const forget = (promise: unknown) => void this.#reasons.delete(promise);
     if (globalThis.process?.versions?.node) {
       const on = (event: string, listener: (first: unknown, second: unknown) => void) => {
         process.on(event, listener);
-        signal.addEventListener("abort", () => process.off(event, listener));
+        this.#unlisteners.push(() => process.off(event, listener));
       };
       on("rejectionHandled", forget);
       on("uncaughtExceptionMonitor", (reason) => note(reason, reason));
       // An only listener would keep Node from ending the process.
       if (process.listenerCount("unhandledRejection")) on("unhandledRejection", note);
+    } else if ("addEventListener" in globalThis) {
+      const on = (
+        event: "unhandledrejection" | "rejectionhandled",
+        listener: (it: PromiseRejectionEvent) => void,
+      ) => {
+        addEventListener(event, listener);
+        this.#unlisteners.push(() => removeEventListener(event, listener));
+      };
+      on("unhandledrejection", (it) => note(it.reason, it.promise));
+      on("rejectionhandled", (it) => forget(it.promise));
     }
-    globalThis.addEventListener?.("unhandledrejection", (it) => note(it.reason, it.promise), { signal });
-    globalThis.addEventListener?.("rejectionhandled", (it) => forget(it.promise), { signal });
   }
 
   /** Whether it is one of them, or the cause of one, as when an ORM wraps its driver's errors. */
@@ -32,6 +39,6 @@ export class UnhandledRejections {
   }
 
   stop(): void {
-    this.#listening.abort();
+    for (const unlisten of this.#unlisteners) unlisten();
   }
 }
