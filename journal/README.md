@@ -206,3 +206,5 @@ A page is written at the time and then left as it is, so older ones use words an
 
 Each file `ID-….md` in [bugs](bugs/) says how one bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. Its second line gives its status.
 A line that starts with "Attacked" says how someone else tried to break the fix. Many fixes have none yet. [The known issues](../README.md#known-issues) list those that are open.
+
+Also: [Checks of the operator's commands](checks-of-the-operators-commands.md), [A copy learns its verdicts from the relay's list of its writes](listed-writes.md).

@@ -11,21 +11,25 @@ The counts are here so that it shows whether they fall.
 | 63ed160d | the fixes to keys and files | 8 | 6 | 6 | retest |
 | c7d20cb9 | the fixes to resuming and the SDKs | 11 | 8 | 4 | recheck |
 | b065cddf | the fixes to rows, servers and connectors | 8 | 5 | 6 | relook |
+| ddc8706e | the core, with a record of clients under faults | 23 | 18 | not counted | verdicts |
+| ddc8706e | clients and connectors | 22 | 12 | not counted | frontends |
+| ddc8706e | the operator's tools | 12 | 7 | not counted | manual |
+| d7408857 | the fixes to keys, copies and connectors | 10 | 5 | 5 | mended |
 
 Rank 1 is a loss of confirmed data, a wrong answer or a leak. The record of clients had 8,100 applied items and 41,000 reads on one relay. Its checker judged 17 promises, and found none broken.
 
-**Not attacked yet:** whatever came after those three commits in its part, such as the second batch of fixes to search, the mirror by default, and the fixes of these finds.
-Nor were the example app, the browser's fixes, the histories of a cluster, React Native or Swift.
+**Not attacked yet:** the fixes to rows, resuming, servers and files since ddc8706e, and those of the mended finds. Nor were React Native or Swift.
 
 **Changed tests.** The three later testers also read every change to an existing test or checker up to their commits. A fourth reader covered the rest, to 3bd16a22, and the tightenings that had followed.
 Two more were then mended as that reader proposed. These are still looser than at 81ace2fc:
 
 | where | what would mend it |
 | --- | --- |
-| its `is_its_key_update` and `lacks_only_cascades` | Require the write's own markers, a strict write, and each row's descent from a kept delete. |
+| the simulation's `is_its_key_update` and `lacks_only_cascades` | Require the write's own markers, a strict write, and each row's descent from a kept delete. |
 | its `is_masked` excuses any assignment that changes nothing | Require that the assignment matters without the migration. |
-| `attacks/repeated_undos.rs` | Add a case in which a rebase changes a queued undo's view. |
-| the promise check's `record.py`, and `check_restarts.py` for version 6, always pass `--destroy` | Try a plain `restart` first. |
+| the promise check's `record.py` always passes `--destroy` | Try a plain `restart` first. |
+
+[A patch](narrower-excuses.patch) narrows the simulation's three named excuses. Its thousand seeds were run only at 2fba23e5. The tests that changed after ddc8706e have had no second reader.
 
 The full-disk test was wrong: it took for granted that the disk fills at a copy's record, and not at its closing mark. It now tries 40 sizes of ballast.
 A fifth reader checked that, and had the case of a bare import added.

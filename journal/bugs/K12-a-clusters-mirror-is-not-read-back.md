@@ -1,4 +1,4 @@
-# Only `verify-mirror` found a flipped bit in a cluster's mirror
+# K12: Only `verify-mirror` found a flipped bit in a cluster's mirror
 
 Status: fixed. Found by a reading of the journal.
 

@@ -1,4 +1,4 @@
-# The first `init` on a busy cluster failed as silent
+# K42: the first `init` on a busy cluster failed as silent
 
 Status: fixed. Found by a reading of the journal.
 

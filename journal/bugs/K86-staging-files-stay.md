@@ -1,4 +1,4 @@
-# A kill during a put to a folder left a file for ever
+# K86: a kill during a put to a folder left a file for ever
 
 Status: fixed. Found by a reading of the journal.
 

@@ -1,4 +1,6 @@
-# The copy showed a moved row twice
+# bindings-10: the copy showed a moved row twice
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

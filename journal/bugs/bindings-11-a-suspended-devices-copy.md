@@ -1,4 +1,6 @@
-# A suspended device's copy kept every row
+# bindings-11: a suspended device's copy kept every row
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# An import worked a new column's default out in the source file
+# bindings-19: an import worked a new column's default out in the source file
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# An export's view gave one patient's allergy to another
+# bindings-2: an export's view gave one patient's allergy to another
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

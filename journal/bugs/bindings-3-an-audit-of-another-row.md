@@ -1,4 +1,6 @@
-# After keys were renumbered, a row's audit was another row's
+# bindings-3: after keys were renumbered, a row's audit was another row's
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

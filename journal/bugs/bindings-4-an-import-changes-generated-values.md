@@ -1,4 +1,6 @@
-# An import changed stored generated values
+# bindings-4: an import changed stored generated values
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# An import dropped an FTS table's languages and ranking
+# bindings-5: an import dropped an FTS table's languages and ranking
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

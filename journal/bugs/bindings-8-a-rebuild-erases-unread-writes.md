@@ -1,4 +1,6 @@
-# A rebuild with another key erased unread writes from the feed
+# bindings-8: a rebuild with another key erased unread writes from the feed
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# A unique index stopped the copy
+# bindings-9: a unique index stopped the copy
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

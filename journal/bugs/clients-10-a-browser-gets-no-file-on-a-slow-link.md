@@ -1,4 +1,6 @@
-# A browser got no file on a slow link
+# clients-10: a browser got no file on a slow link
+
+Status: fixed.
 
 **Found by** independent testing of the SDKs.
 

@@ -1,4 +1,6 @@
-# No file could be read in a full store
+# clients-5: no file could be read in a full store
+
+Status: fixed.
 
 **Found by** independent testing of the SDKs.
 

@@ -1,4 +1,4 @@
-# After `found --etcd`, one member's old disk overwrote both healthy members
+# engines-1: after `found --etcd`, one member's old disk overwrote both healthy members
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

@@ -1,4 +1,4 @@
-# After two lost disks a store was dead, with no alarm
+# engines-2: after two lost disks a store was dead, with no alarm
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

@@ -1,4 +1,4 @@
-# After the recovery from two lost disks, a revoked user read new writes
+# engines-3: after the recovery from two lost disks, a revoked user read new writes
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

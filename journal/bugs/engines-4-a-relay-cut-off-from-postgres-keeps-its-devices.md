@@ -1,4 +1,4 @@
-# A relay that was cut off from PostgreSQL kept its devices
+# engines-4: a relay that was cut off from PostgreSQL kept its devices
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

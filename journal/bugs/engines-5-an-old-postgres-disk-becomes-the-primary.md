@@ -1,4 +1,4 @@
-# After two lost disks, an old PostgreSQL disk never caught up, and was then promoted
+# engines-5: after two lost disks, an old PostgreSQL disk never caught up, and was then promoted
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

@@ -1,4 +1,4 @@
-# With PostgreSQL down, a store that had been idle took no writes
+# engines-6: With PostgreSQL down, a store that had been idle took no writes
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

@@ -1,4 +1,4 @@
-# An interrupted `restore --from-archive` left stores served with no stop
+# engines-7: an interrupted `restore --from-archive` left stores served with no stop
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

@@ -1,4 +1,4 @@
-# `restore --from-archive` succeeded without an imported store's rows
+# engines-8: `restore --from-archive` succeeded without an imported store's rows
 
 Status: fixed. Found by independent testing of a cluster's disasters.
 

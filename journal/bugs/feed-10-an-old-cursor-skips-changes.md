@@ -1,4 +1,6 @@
-# A restored consumer skipped changes
+# feed-10: a restored consumer skipped changes
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

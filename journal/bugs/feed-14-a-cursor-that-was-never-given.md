@@ -1,4 +1,6 @@
-# A restored device accepted a cursor that it never gave out
+# feed-14: a restored device accepted a cursor that it never gave out
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# The copy committed NULLs that no row had
+# feed-15: the copy committed NULLs that no row had
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

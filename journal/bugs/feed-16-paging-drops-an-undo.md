@@ -1,4 +1,6 @@
-# Paging an audit dropped an undo
+# feed-16: Paging an audit dropped an undo
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# A new copy ignored `--bound`
+# feed-17: a new copy ignored `--bound`
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

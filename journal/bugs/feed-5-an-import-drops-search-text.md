@@ -1,4 +1,6 @@
-# An import dropped text that only an FTS table held
+# feed-5: an import dropped text that only an FTS table held
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

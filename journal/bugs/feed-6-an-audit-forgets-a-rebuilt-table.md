@@ -1,4 +1,6 @@
-# After a rebuild with another key, a row's audit was empty and `proven_whole`
+# feed-6: after a rebuild with another key, a row's audit was empty and `proven_whole`
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# A dump that was restored under a running feed left the copy wrong
+# feed-9: a dump that was restored under a running feed left the copy wrong
+
+Status: fixed.
 
 **Found by** independent testing of the connectors (twice: reports-1 is the same).
 

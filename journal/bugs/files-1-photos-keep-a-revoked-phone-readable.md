@@ -1,4 +1,6 @@
-# Photos kept a revoked phone readable
+# files-1: Photos kept a revoked phone readable
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

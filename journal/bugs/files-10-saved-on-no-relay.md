@@ -1,4 +1,6 @@
-# A file that no relay had was listed as saved
+# files-10: a file that no relay had was listed as saved
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A tablet fetched and kept photos after a removal
+# files-11: a tablet fetched and kept photos after a removal
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A waiting upload held back other claims
+# files-12: a waiting upload held back other claims
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

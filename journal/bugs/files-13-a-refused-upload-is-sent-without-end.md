@@ -1,4 +1,6 @@
-# A refused upload was sent without end
+# files-13: a refused upload was sent without end
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A killed fetch left its key after a removal
+# files-14: a killed fetch left its key after a removal
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A device that was not ahead missed the restore
+# files-15: a device that was not ahead missed the restore
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A restore made an author erase a draft's photo
+# files-16: a restore made an author erase a draft's photo
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# One refusal removed a pin
+# files-17: one refusal removed a pin
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

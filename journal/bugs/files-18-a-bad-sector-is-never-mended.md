@@ -1,4 +1,6 @@
-# A bad sector on a relay was never mended
+# files-18: a bad sector on a relay was never mended
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A reader's upload started over with each connection
+# files-19: a reader's upload started over with each connection
+
+Status: fixed.
 
 **Found by** reading the journal's open items.
 

@@ -1,4 +1,6 @@
-# A rejected move shared its photos
+# files-2: a rejected move shared its photos
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

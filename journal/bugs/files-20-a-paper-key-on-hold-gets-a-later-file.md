@@ -1,4 +1,6 @@
-# A paper key on hold got a later file
+# files-20: a paper key on hold got a later file
+
+Status: fixed.
 
 **Found by** independent testing of files, as a lead.
 

@@ -1,4 +1,6 @@
-# A move and a leave lost photos
+# files-3: a move and a leave lost photos
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

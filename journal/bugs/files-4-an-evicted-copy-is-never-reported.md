@@ -1,4 +1,6 @@
-# An evicted copy was neither shared nor reported
+# files-4: an evicted copy was neither shared nor reported
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

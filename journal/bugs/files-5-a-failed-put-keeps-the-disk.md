@@ -1,4 +1,6 @@
-# A file that did not fit kept the whole disk
+# files-5: a file that did not fit kept the whole disk
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A migration gave everyone a circle's photo
+# files-6: a migration gave everyone a circle's photo
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# No file could be evicted from a full disk
+# files-7: no file could be evicted from a full disk
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

@@ -1,4 +1,6 @@
-# A pin went although its row stayed
+# files-8: a pin went although its row stayed
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

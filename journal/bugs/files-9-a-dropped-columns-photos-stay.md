@@ -1,4 +1,6 @@
-# A dropped column's photos stayed
+# files-9: a dropped column's photos stayed
+
+Status: fixed.
 
 **Found by** independent testing of files.
 

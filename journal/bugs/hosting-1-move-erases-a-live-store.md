@@ -1,4 +1,4 @@
-# `move` erased a store that was in use in the cluster
+# hosting-1: `move` erased a store that was in use in the cluster
 
 Status: fixed. Found by independent testing of hosting many stores.
 

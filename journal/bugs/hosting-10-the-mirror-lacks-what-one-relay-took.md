@@ -1,4 +1,4 @@
-# The mirror lacked chunks that came through a relay which could not reach it
+# hosting-10: the mirror lacked chunks that came through a relay which could not reach it
 
 Status: fixed. Found by independent testing of hosting many stores.
 

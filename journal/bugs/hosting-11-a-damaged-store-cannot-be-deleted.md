@@ -1,4 +1,4 @@
-# A store with a damaged record could not be deleted
+# hosting-11: a store with a damaged record could not be deleted
 
 Status: fixed. Found by independent testing of hosting many stores.
 

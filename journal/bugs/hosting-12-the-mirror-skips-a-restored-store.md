@@ -1,4 +1,4 @@
-# A restore from the mirror left out a store that had been deleted and restored
+# hosting-12: a restore from the mirror left out a store that had been deleted and restored
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# One relay that started without its mount ended mirroring for all
+# hosting-13: one relay that started without its mount ended mirroring for all
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# Deleting a store hung a running backup
+# hosting-14: Deleting a store hung a running backup
 
 Status: fixed. Found by independent testing of hosting many stores.
 

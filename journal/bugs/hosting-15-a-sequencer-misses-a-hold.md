@@ -1,5 +1,7 @@
 # hosting-15: after a change of sequencer, a removed member reads held writes
 
+Status: fixed.
+
 **Found by** independent testing of a cluster's tools.
 
 **How it showed.** A second relay saved a note to a circle that the first was holding.

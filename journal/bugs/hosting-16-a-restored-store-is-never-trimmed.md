@@ -1,4 +1,4 @@
-# A store that was deleted and restored was never trimmed again
+# hosting-16: a store that was deleted and restored was never trimmed again
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# A backup that was brought up to date kept a rotten file
+# hosting-17: a backup that was brought up to date kept a rotten file
 
 Status: fixed. Found by independent testing of hosting many stores.
 

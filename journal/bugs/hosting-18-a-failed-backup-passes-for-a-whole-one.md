@@ -1,4 +1,4 @@
-# An unfinished backup passed for a finished one, or for a relay's own folder
+# hosting-18: an unfinished backup passed for a finished one, or for a relay's own folder
 
 Status: fixed. Found by independent testing of hosting many stores.
 

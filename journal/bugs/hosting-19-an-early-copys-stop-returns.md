@@ -1,5 +1,7 @@
 # hosting-19: an early copy's stop outlasts the move
 
+Status: fixed.
+
 **Found by** independent testing of a cluster's tools.
 
 **How it showed.** A store stayed stopped after `move` had succeeded.

@@ -1,4 +1,4 @@
-# Files escaped a store's quota
+# hosting-2: Files escaped a store's quota
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# A store that was moved into a cluster was not mirrored
+# hosting-20: a store that was moved into a cluster was not mirrored
 
 Status: fixed. Found by independent testing of hosting many stores.
 

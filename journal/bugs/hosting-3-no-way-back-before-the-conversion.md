@@ -1,4 +1,4 @@
-# After a trial of the new version, the old one called a store damaged
+# hosting-3: after a trial of the new version, the old one called a store damaged
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# A relay that was killed while erasing a store left it undeletable
+# hosting-4: a relay that was killed while erasing a store left it undeletable
 
 Status: fixed. Found by independent testing of hosting many stores.
 

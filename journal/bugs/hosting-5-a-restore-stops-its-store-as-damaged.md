@@ -1,4 +1,4 @@
-# A restore into a running cluster had a relay stop the store as damaged
+# hosting-5: a restore into a running cluster had a relay stop the store as damaged
 
 Status: fixed. Found by independent testing of hosting many stores.
 

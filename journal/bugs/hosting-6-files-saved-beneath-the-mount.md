@@ -1,4 +1,4 @@
-# A relay without its mount for files called photos saved
+# hosting-6: a relay without its mount for files called photos saved
 
 Status: fixed. Found by independent testing of hosting many stores.
 

@@ -1,4 +1,4 @@
-# In a full store, one refused write held up its device's checkpoints and invites
+# hosting-7: In a full store, one refused write held up its device's checkpoints and invites
 
 Status: fixed. Found by independent testing of hosting many stores.
 

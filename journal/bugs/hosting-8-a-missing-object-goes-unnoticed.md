@@ -1,4 +1,4 @@
-# `verify-mirror` passed without a whole store, a photo or the last writes
+# hosting-8: `verify-mirror` passed without a whole store, a photo or the last writes
 
 Status: fixed. Found by independent testing of hosting many stores, and again as reports-3 and reports-12.
 

@@ -1,4 +1,4 @@
-# One damaged record left every later store out of each backup
+# hosting-9: one damaged record left every later store out of each backup
 
 Status: fixed. Found by independent testing of hosting many stores.
 

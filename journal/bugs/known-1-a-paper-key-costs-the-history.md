@@ -1,5 +1,7 @@
 # known-1: an admin who rejoins by her paper key takes the store back to its backup
 
+Status: fixed.
+
 **Found by** an independent check of the known issues on the real programs.
 
 **How it showed.** The keeper had five saved rows, and was no source.

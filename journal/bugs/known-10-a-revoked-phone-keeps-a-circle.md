@@ -1,5 +1,7 @@
 # known-10: after a restore, a revoked phone keeps a whole circle
 
+Status: fixed.
+
 **Found by** an independent check of the known issues on the real programs.
 
 **How it showed.** It listed 20 notes that the backup had, for the sake of one that it lacked.

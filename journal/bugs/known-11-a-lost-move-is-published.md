@@ -1,5 +1,7 @@
 # known-11: a move into the store loses, and outsiders read its row
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** Another write took the key while the move was on its way.

@@ -1,5 +1,7 @@
 # known-12: a newcomer reads a deleted row of a dropped table
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** The table was copied by a join, and both were dropped.

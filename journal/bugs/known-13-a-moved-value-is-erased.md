@@ -1,5 +1,7 @@
 # known-13: migrations erase a deleted patient's allergy
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** It was copied by one migration and dropped by the next.

@@ -1,5 +1,7 @@
 # known-14: a queued undo applies, and one reference stays NULL
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** A migration moved one of two nulled references meanwhile.

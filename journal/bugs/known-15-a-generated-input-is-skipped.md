@@ -1,5 +1,7 @@
 # known-15: an undo skips a conversion from a generated column
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** The restored visit had nothing billed.

@@ -1,5 +1,7 @@
 # known-2: a plain restart empties a circle, or leaves it closed
 
+Status: fixed.
+
 **Found by** an independent check of the known issues on the real programs.
 
 **How it showed.** A member with 11 notes had reported, and the circle resumed with none. After an old backup the circle never opened (known-19).

@@ -1,5 +1,7 @@
 # known-22: a snapshot from between two recoveries shuts a device out
 
+Status: fixed.
+
 **Found by** an independent check of the known issues on the real programs.
 
 **How it showed.** It failed as `RelayRolledBack`, and the store never stopped.

@@ -1,5 +1,7 @@
 # known-26: a removed member's outbox keeps a colleague's chart
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** She had corrected its key.

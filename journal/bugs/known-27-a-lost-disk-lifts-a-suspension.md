@@ -1,4 +1,4 @@
-# A relay that healed from its mirror forgot suspensions and quotas
+# known-27: a relay that healed from its mirror forgot suspensions and quotas
 
 Status: fixed. Found by independent testing of the known issues.
 

@@ -1,5 +1,7 @@
 # known-29: a very large parent cannot be restored after its table gets new keys
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** `ParentMissing`, although its record was listed.

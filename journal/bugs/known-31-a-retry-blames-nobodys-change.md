@@ -1,5 +1,7 @@
 # known-31: a retry fails as `ChangedSinceRead` although nothing has changed
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** The write had been converted, and then rejected.

@@ -1,5 +1,7 @@
 # known-32: a late insert loses if a `DELETE` and a conversion share a migration
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** `SchemaChanged`, where two migrations let it pass.

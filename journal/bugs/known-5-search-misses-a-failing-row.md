@@ -1,5 +1,7 @@
 # known-5: a search misses a row on which its trigger fails
 
+Status: fixed.
+
 **Found by.** A review of what the journal and the docs admit, and then a script on the real programs.
 
 **How it showed.** `json_extract` failed on a value that an offline device had written.

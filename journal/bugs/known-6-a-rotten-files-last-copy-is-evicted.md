@@ -1,4 +1,6 @@
-# The last good copy of a rotten file was evicted
+# known-6: the last good copy of a rotten file was evicted
+
+Status: fixed.
 
 **Found by** a script for a known issue.
 

@@ -1,4 +1,6 @@
-# A removed reader erased a photo's last copy
+# known-7: a removed reader erased a photo's last copy
+
+Status: fixed.
 
 **Found by** a script for a known issue.
 

@@ -1,4 +1,6 @@
-# A reference in JSONB claimed nothing
+# known-8: a reference in JSONB claimed nothing
+
+Status: fixed.
 
 **Found by** a script for a documented limit.
 

@@ -1,4 +1,4 @@
-# `--leave-mirror` on an empty folder was ignored
+# known-9: `--leave-mirror` on an empty folder was ignored
 
 Status: fixed. Found by independent testing of the known issues.
 

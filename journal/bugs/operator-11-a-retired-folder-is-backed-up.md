@@ -1,4 +1,4 @@
-# After `move`, backups of the retired folder went on succeeding
+# operator-11: after `move`, backups of the retired folder went on succeeding
 
 Status: fixed. Found by independent testing of the operator's tools.
 

@@ -1,5 +1,7 @@
 # operator-13: after an upgrade during a restart, a fork passes for the log
 
+Status: fixed.
+
 **Found by** independent testing of the operator's tools.
 
 **How it showed.** A device failed as `RelayTampered`, and its nine saved writes reached nobody.

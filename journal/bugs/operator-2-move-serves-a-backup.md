@@ -1,4 +1,4 @@
-# `move` served a backup with no stop
+# operator-2: `move` served a backup with no stop
 
 Status: fixed. Found by independent testing of the operator's tools.
 

@@ -1,4 +1,4 @@
-# An interrupted update spoilt a backup
+# operator-4: an interrupted update spoilt a backup
 
 Status: fixed. Found by independent testing of the operator's tools.
 

@@ -1,5 +1,7 @@
 # operator-5: after the upgrade a device is in doubt for no reason
 
+Status: fixed.
+
 **Found by** independent testing of the operator's tools.
 
 **How it showed.** About a fifth of the devices sent nothing.

@@ -1,5 +1,7 @@
 # operator-6: a device that is late for a restart of version 6 loses its write
 
+Status: fixed.
+
 **Found by** independent testing of the operator's tools.
 
 **How it showed.** Its outbox said `applied`, and the note reached nobody. An updated device was shut out altogether (operator-10).

@@ -1,5 +1,7 @@
 # operator-7: after a second loss, a circle's members accuse the relay
 
+Status: fixed.
+
 **Found by** independent testing of the operator's tools.
 
 **How it showed.** Their syncs failed as `RelayTampered`.

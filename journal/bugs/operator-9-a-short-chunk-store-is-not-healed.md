@@ -1,4 +1,4 @@
-# A mirrored relay whose chunk store had lost its end lost a photo, and then the mirror's copy
+# operator-9: a mirrored relay whose chunk store had lost its end lost a photo, and then the mirror's copy
 
 Status: fixed. Found by independent testing of the operator's tools.
 

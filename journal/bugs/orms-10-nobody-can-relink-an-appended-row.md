@@ -1,5 +1,7 @@
 # orms-10: nobody can undo a nulled reference in an append-only row
 
+Status: fixed.
+
 **Found by.** Independent testing with apps and their ORMs.
 
 **How it showed.** The deleter was outside the circle, and the rules barred its members.

@@ -1,5 +1,7 @@
 # orms-13: after 314 rebuilds no table can be altered
 
+Status: fixed.
+
 **Found by.** Independent testing with apps and their ORMs.
 
 **How it showed.** An unlisted limit refused `ADD COLUMN`.

@@ -1,5 +1,7 @@
 # orms-7: a rebuild that keeps the old table loses its rules
 
+Status: fixed.
+
 **Found by.** Independent testing with apps and their ORMs.
 
 **How it showed.** An append-only signature could be altered, and a sum stopped summing.

@@ -1,5 +1,7 @@
 # orms-8: a `sum` that gets a new name and type stops summing
 
+Status: fixed.
+
 **Found by.** Independent testing with apps and their ORMs.
 
 **How it showed.** 10 - 1 - 1 was 9.

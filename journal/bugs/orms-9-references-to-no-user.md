@@ -1,5 +1,7 @@
 # orms-9: a migration leaves references to users who do not exist
 
+Status: fixed.
+
 **Found by.** Independent testing with apps and their ORMs.
 
 **How it showed.** An author column was filled with names, and nobody could edit the rows.

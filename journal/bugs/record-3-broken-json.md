@@ -1,4 +1,6 @@
-# `feed --json` printed something that was not JSON
+# record-3: `feed --json` printed something that was not JSON
+
+Status: fixed.
 
 **Found by** independent testing of a record of clients under faults.
 

@@ -1,4 +1,6 @@
-# Passing a unique value deleted rows of a user's own table
+# relook-1: Passing a unique value deleted rows of a user's own table
+
+Status: fixed.
 
 **Found by** independent testing of the fixes.
 

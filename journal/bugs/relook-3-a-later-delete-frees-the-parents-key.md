@@ -1,5 +1,7 @@
 # relook-3: an undone child goes to a row that took its parent's key after a later delete
 
+Status: fixed.
+
 **Found by.** Independent testing of the fixes to keys.
 
 **How it showed.** The child was deleted, then its parent, and another row was inserted under that key.

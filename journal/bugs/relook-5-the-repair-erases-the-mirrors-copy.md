@@ -1,4 +1,4 @@
-# The manual's repair of one store erased the mirror's copy of it
+# relook-5: the manual's repair of one store erased the mirror's copy of it
 
 Status: fixed. Found by independent testing of the fixes.
 

@@ -1,4 +1,6 @@
-# A replaced column stopped the copy under a unique index
+# relook-8: a replaced column stopped the copy under a unique index
+
+Status: fixed.
 
 **Found by** independent testing of the fixes.
 

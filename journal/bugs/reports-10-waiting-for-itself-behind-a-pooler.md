@@ -1,4 +1,6 @@
-# Behind a transaction pooler the feed waited for its own earlier run
+# reports-10: Behind a transaction pooler the feed waited for its own earlier run
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,4 @@
-# With `synchronous_commit` off, a crash of PostgreSQL lost a saved file
+# reports-13: With `synchronous_commit` off, a crash of PostgreSQL lost a saved file
 
 Status: fixed. Found by independent testing that started from other products' bug reports.
 

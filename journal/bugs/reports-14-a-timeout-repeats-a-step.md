@@ -1,4 +1,6 @@
-# A `statement_timeout` made the feed repeat one step without end
+# reports-14: a `statement_timeout` made the feed repeat one step without end
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

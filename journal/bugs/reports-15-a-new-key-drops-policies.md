@@ -1,4 +1,6 @@
-# A rebuild with a new key dropped the copy's indexes and policies
+# reports-15: a rebuild with a new key dropped the copy's indexes and policies
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# A piped file got a sentence at its end
+# reports-16: a piped file got a sentence at its end
+
+Status: fixed.
 
 **Found by** testing for other products' reported bugs.
 

@@ -1,4 +1,4 @@
-# One upload delayed everyone's writes by seconds on a modest link to the mirror
+# reports-17: one upload delayed everyone's writes by seconds on a modest link to the mirror
 
 Status: fixed. Found by independent testing that started from other products' bug reports.
 

@@ -1,4 +1,6 @@
-# One wide row stopped the whole PostgreSQL copy
+# reports-2: one wide row stopped the whole PostgreSQL copy
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,4 +1,6 @@
-# A photo that no row named yet could be evicted
+# reports-4: a photo that no row named yet could be evicted
+
+Status: fixed.
 
 **Found by** testing for other products' reported bugs.
 

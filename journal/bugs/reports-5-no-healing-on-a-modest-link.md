@@ -1,4 +1,4 @@
-# A relay could not heal from 200 MB over 12 Mbit/s
+# reports-5: a relay could not heal from 200 MB over 12 Mbit/s
 
 Status: fixed. Found by independent testing that started from other products' bug reports.
 

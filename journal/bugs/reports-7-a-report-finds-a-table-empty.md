@@ -1,4 +1,6 @@
-# A report found a table of the copy empty
+# reports-7: a report found a table of the copy empty
+
+Status: partly fixed.
 
 **Found by** independent testing of the connectors.
 

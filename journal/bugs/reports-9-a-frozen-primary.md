@@ -1,4 +1,6 @@
-# The feed hung on a frozen primary
+# reports-9: the feed hung on a frozen primary
+
+Status: fixed.
 
 **Found by** independent testing of the connectors.
 

@@ -1,5 +1,7 @@
 # restore-1: after a restore, a paper key opens nothing
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** A key that was made after the backup got `BadKey` for good.

@@ -1,5 +1,7 @@
 # restore-11: with a backup from straight after the upgrade, a lost removal protects nobody
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** The removed member read a new note, and the admin was told nothing.

@@ -1,4 +1,4 @@
-# One flipped bit on a relay's disk was copied over its sound mirror
+# restore-13: one flipped bit on a relay's disk was copied over its sound mirror
 
 Status: fixed. Found by independent testing of backups and restores.
 

@@ -1,4 +1,4 @@
-# Updating a damaged backup succeeded, and its restore failed
+# restore-15: Updating a damaged backup succeeded, and its restore failed
 
 Status: fixed. Found by independent testing of backups and restores.
 

@@ -1,5 +1,7 @@
 # restore-2: `voided restore` takes back later writes, and misses deletes
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** Restoring one lost insert undid three later changes. A lost delete was not listed at all (restore-7).

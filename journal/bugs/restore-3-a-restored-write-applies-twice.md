@@ -1,5 +1,7 @@
 # restore-3: a write applies twice if its author returns after `voided restore`
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** Taking 10 of 100 left 80.

@@ -1,5 +1,7 @@
 # restore-4: after a restart, `log` fails as `RelayTampered`
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores, and of audits (feed-4).
 
 **How it showed.** Every audit from the start failed, on every device.

@@ -1,5 +1,7 @@
 # restore-5: old files that are put back over a relay's folder are served
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** A removed member read a new note. The same happened on a backup of version 6 (restore-12). A copy under a lagging mirror let two claims on one key apply (restore-14).

@@ -1,5 +1,7 @@
 # restore-8: a stop that ends by itself shuts a device out
 
+Status: fixed.
+
 **Found by** independent testing of backups and restores.
 
 **How it showed.** A device with a receipt for a lost write failed as `RelayRolledBack` for good. So did a user who had joined after the backup (restore-6).

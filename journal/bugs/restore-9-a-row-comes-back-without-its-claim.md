@@ -1,4 +1,6 @@
-# A row came back without its file's claim
+# restore-9: a row came back without its file's claim
+
+Status: fixed.
 
 **Found by** independent testing of restores.
 

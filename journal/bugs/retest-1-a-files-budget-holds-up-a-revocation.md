@@ -1,4 +1,6 @@
-# The budget for files held up a revocation
+# retest-1: the budget for files held up a revocation
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

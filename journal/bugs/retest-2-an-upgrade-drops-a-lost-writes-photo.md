@@ -1,4 +1,6 @@
-# An upgrade dropped the claim of a lost write's photo
+# retest-2: an upgrade dropped the claim of a lost write's photo
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

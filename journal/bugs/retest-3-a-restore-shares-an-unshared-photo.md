@@ -1,4 +1,6 @@
-# A restore shared an unshared photo
+# retest-3: a restore shared an unshared photo
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

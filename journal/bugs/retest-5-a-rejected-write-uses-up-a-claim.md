@@ -1,4 +1,6 @@
-# A rejected write used up a new photo's claim
+# retest-5: a rejected write used up a new photo's claim
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

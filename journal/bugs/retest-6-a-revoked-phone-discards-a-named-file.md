@@ -1,4 +1,6 @@
-# A revoked phone discarded a file that a row names
+# retest-6: a revoked phone discarded a file that a row names
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

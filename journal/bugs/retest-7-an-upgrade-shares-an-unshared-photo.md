@@ -1,4 +1,6 @@
-# An upgrade shared an unshared photo
+# retest-7: an upgrade shared an unshared photo
+
+Status: fixed.
 
 **Found by** independent testing of the fixes to files.
 

@@ -1,4 +1,6 @@
-# Signing out stranded a photo
+# roster-6: Signing out stranded a photo
+
+Status: fixed.
 
 **Found by** independent testing of rosters.
 

@@ -1,5 +1,7 @@
 # seed-600: an admin who signed two resumes with one number sends nothing more
 
+Status: fixed.
+
 **Found by** the simulation, at seed 600.
 
 **How it showed.** Each of her entries was refused as `OutOfOrder`.

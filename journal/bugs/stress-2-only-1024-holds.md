@@ -1,5 +1,7 @@
 # stress-2: only 1,024 lost removals are noticed
 
+Status: fixed.
+
 **Found by** independent testing at size.
 
 **How it showed.** A removed member read new notes in 26 of 1,050 circles.

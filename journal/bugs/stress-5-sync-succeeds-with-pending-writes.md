@@ -1,5 +1,7 @@
 # stress-5: `sync` succeeds while writes are in no log
 
+Status: fixed.
+
 **Found by** independent testing at size.
 
 **How it showed.** It said `pending: 0`, and the outbox listed 600.

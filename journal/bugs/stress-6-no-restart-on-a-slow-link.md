@@ -1,5 +1,7 @@
 # stress-6: an admin on a slow link cannot restart the store
 
+Status: fixed.
+
 **Found by** independent testing at size.
 
 **How it showed.** At 384 kbit/s each sync failed as `RelayUnreachable`.

@@ -1,5 +1,7 @@
 # stress-7: a voided row of over 2 MiB never comes back
 
+Status: fixed.
+
 **Found by** independent testing at size.
 
 **How it showed.** `voided restore` left it and its child listed, with no reason.

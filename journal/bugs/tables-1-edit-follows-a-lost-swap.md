@@ -1,5 +1,7 @@
 # tables-1: an edit after a lost swap of two keys lands on the other row
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A note for Rosa applied on Omar, after the swap before it had lost.

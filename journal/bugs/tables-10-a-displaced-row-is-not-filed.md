@@ -1,5 +1,7 @@
 # tables-10: a row whose key another takes is not listed, and an undo gives that one its children
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** After a delete and a renumbering in one write, the undo said `left: 0` and gave Rosa's insulin to Omar.

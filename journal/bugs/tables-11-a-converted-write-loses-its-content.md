@@ -1,5 +1,7 @@
 # tables-11: a converted write that loses keeps a value that its author never wrote
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** The conflict and the outbox had the old mobile, and not his landline.

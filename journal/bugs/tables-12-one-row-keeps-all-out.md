@@ -1,5 +1,7 @@
 # tables-12: one set-aside row that cannot come back keeps the others out
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A dose whose medication was gone kept a note out.

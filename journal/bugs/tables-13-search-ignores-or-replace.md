@@ -1,5 +1,7 @@
 # tables-13: a search ignores `INSERT OR REPLACE`
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** It kept the first revision, and later none.

@@ -1,5 +1,7 @@
 # tables-14: a store delete takes a circle's child that its author had moved
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** The write that refiled a note lost, and the delete behind it set the note aside.

@@ -1,5 +1,7 @@
 # tables-15: 5 g applies as 5 mg
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** One statement multiplied by a factor from a table, and the next renamed the unit. The late write met only the second.

@@ -1,5 +1,7 @@
 # tables-16: a delete nulls a reference that names another parent by then
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A bed that had moved west was in no ward after the delete of east.

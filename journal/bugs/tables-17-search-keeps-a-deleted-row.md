@@ -1,5 +1,7 @@
 # tables-17: a search returns a row twice, and after its delete
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** Its key had been `1` and then `1.0`.

@@ -1,5 +1,7 @@
 # tables-18: an index that two tables feed lacks one of them
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** The second trigger first deleted any older entry.

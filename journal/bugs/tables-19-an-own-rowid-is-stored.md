@@ -1,5 +1,7 @@
 # tables-19: a device's own rowid gets into a synced column
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** By a default, a local table, a later row of `VALUES`, an own index, or a recursive query.

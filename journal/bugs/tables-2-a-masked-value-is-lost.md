@@ -1,5 +1,7 @@
 # tables-2: two late writes apply, and one's value is nowhere
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** One corrected a landline and the other cleared the mobile, across `phone = coalesce(mobile, landline)`. The old landline came out.

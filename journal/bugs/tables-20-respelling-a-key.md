@@ -1,5 +1,7 @@
 # tables-20: the case of a `NOCASE` key cannot be corrected, and the advice fails too
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** `KeyIsImmutable` for each way to do it in one write.

@@ -1,5 +1,7 @@
 # tables-21: a browser and a native device file different records
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** After 4,000 key updates and one cleared reference, their digests differed.

@@ -1,5 +1,7 @@
 # tables-22: references are listed as leading to a dropped table
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** `PRAGMA foreign_key_list` named `circlestore__dropped_0` after a key became `NOCASE`.

@@ -1,5 +1,7 @@
 # tables-23: a spanning write ends `lost`, and its store delete applies
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** After three costly losses, a circle's plain insert lost alone.

@@ -1,5 +1,7 @@
 # tables-3: a lost write takes effect through the next one's conversion
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A consent lost, and `cleared = consented AND assessed` became 1 all the same.

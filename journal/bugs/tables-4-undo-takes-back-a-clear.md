@@ -1,5 +1,7 @@
 # tables-4: an undo sets a reference that a later write had cleared
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A late `SET ward = NULL` applied after the delete had nulled it, and the undo set it again.

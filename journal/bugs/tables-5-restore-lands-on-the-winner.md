@@ -1,5 +1,7 @@
 # tables-5: restoring a dependent write overwrites the winner's row
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** The restore of a lost insert was refused, and that of the edit behind it replaced another patient's allergy.

@@ -1,5 +1,7 @@
 # tables-6: a search misses rows if its trigger compares a `NOCASE` column
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** `WHEN new.status = 'published'` left out 'Published'.

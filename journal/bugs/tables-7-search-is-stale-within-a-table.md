@@ -1,5 +1,7 @@
 # tables-7: a search goes stale if its trigger reads another row of its table
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A renamed parent's children were not found.

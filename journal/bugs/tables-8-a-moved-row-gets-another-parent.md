@@ -1,5 +1,7 @@
 # tables-8: a moved row gets its parent's namesake
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** A dose of paracetamol became one of warfarin in the other circle.

@@ -1,5 +1,7 @@
 # tables-9: a swap of keys gives a new child to the other row
 
+Status: fixed.
+
 **Found by.** Independent testing of rows and tables.
 
 **How it showed.** An order of insulin for Rosa became Omar's.

@@ -1,5 +1,7 @@
 # traces-1: an admin's queued removal keeps the store closed
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds (801963, 802875).
 
 **How it showed.** Her removal and her confirmation both stayed pending.

@@ -1,5 +1,7 @@
 # traces-2: the store silently falls back to a backup from before the upgrade
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds.
 
 **How it showed.** After one lost revocation, a restart continued from the backup with no warning.

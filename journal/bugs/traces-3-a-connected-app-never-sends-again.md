@@ -1,5 +1,7 @@
 # traces-3: an app that stays connected never sends a lost write again
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds (800526, 802041).
 
 **How it showed.** A later write overtook it, and all stayed pending.

@@ -1,5 +1,7 @@
 # traces-4: the admin who restarted the store is shut out
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds (800457).
 
 **How it showed.** Her syncs failed as `RelayRolledBack`.

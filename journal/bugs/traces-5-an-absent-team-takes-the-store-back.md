@@ -1,5 +1,7 @@
 # traces-5: one absent team takes the whole store back to the backup
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds.
 
 **How it showed.** After a backup older than the retention, the store kept 1 of 301 visits, which its admin had all read.

@@ -1,5 +1,7 @@
 # traces-6: after a restore, a reinstated device sends nothing
 
+Status: fixed.
+
 **Found by** independent tracing of the simulation's failing seeds.
 
 **How it showed.** It was in doubt, and no admin could see why.

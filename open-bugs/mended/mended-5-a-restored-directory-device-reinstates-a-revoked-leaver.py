@@ -67,7 +67,7 @@ class Device:
         self.folder, self.name = folder, folder.name
 
     def run(self, *words, stdin=""):
-        done = subprocess.run([PROGRAM, "--json", "-C", self.folder, *map(str, words)], input=stdin, capture_output=True, text=True, timeout=120, check=False)
+        done = subprocess.run([PROGRAM, "--json", "-C", self.folder, *map(str, words)], input=stdin, check=False, capture_output=True, text=True, timeout=120)
         self.stderr = done.stderr
         try:
             reply = json.loads(done.stdout)
@@ -175,7 +175,7 @@ class Postgres:
         self.process.wait()
 
     def sql(self, text, check=True):
-        done = subprocess.run([self.tools / "psql", "-XAtq", "-v", "ON_ERROR_STOP=1", self.url], input=text, capture_output=True, text=True, timeout=120, check=False)
+        done = subprocess.run([self.tools / "psql", "-XAtq", "-v", "ON_ERROR_STOP=1", self.url], input=text, check=False, capture_output=True, text=True, timeout=120)
         assert not (check and done.returncode), done.stderr
         return done.stdout.strip()
 
@@ -213,12 +213,27 @@ def staff(store, lines):
     return {it["name"]: store.join(it["name"], it["code"]) for it in store.ada.apply(lines)["invited"]}
 
 
-def apply_or_conclude(device, lines, *flags):
-    """A refusal by name, or a warning, tells the operator, and so keeps the promise."""
-    try:
-        reply = device.apply(lines, *flags)
-    except Failed as error:
-        conclude(True, f"the run is refused as {error.name}")
-    if reply["warnings"]:
-        conclude(True, f"the run warns: {reply['warnings'][0]}")
-    return {key: len(it) if key == "invited" else it for key, it in reply.items() if it}
+# The control does not restore Ada's folder.
+LINES = ["101,Dan,north,manager", "103,Fay,,", "102,Eve,north,"]
+s = Store("CREATE TABLE t (id INTEGER PRIMARY KEY, v TEXT);")
+eve = staff(s, LINES)["Eve"]
+s.ada.sync()
+s.ada.run("creators", "add", "Eve")
+s.ada.sync()
+eve.sync()
+eve.run("circle", "create", "diary")
+eve.sync()
+assert s.ada.apply(LINES[:2], "--revoke")["revoked"] == 1
+shutil.copytree(s.ada.folder, s.root / "backup")
+revocation = s.ada.run("revoke", "Eve")["id"]
+s.ada.sync()
+assert s.ada.outcome(revocation)[0] == "applied"
+if not CONTROL:
+    shutil.rmtree(s.ada.folder)
+    shutil.copytree(s.root / "backup", s.ada.folder)
+s.ada.sync()
+reply = s.ada.apply(LINES)
+s.ada.save("INSERT INTO t VALUES (1, 'after her revocation')")
+attempt(eve, "sync", "--timeout", 10)
+read = attempt(eve, "sql", "SELECT v FROM t")
+conclude(isinstance(read, Failed) or not read["rows"], f"reinstated {reply['reinstated']}, warnings {reply['warnings']}; Eve: {read}")
