@@ -442,3 +442,29 @@ fn a_circle_loses_a_file_whose_only_row_has_moved_away() {
     let fetched = get(&ben, &file, &[]);
     assert!(fetched.is_err(), "the circle still has the file");
 }
+
+/// See `journal/bugs/manual-10-a-row-comes-back-without-its-file.md`.
+#[test]
+#[should_panic(expected = "the restore has shared the file")]
+fn a_restore_shares_no_file_with_an_audience_in_which_its_uploaders_copy_had_lost() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    ada.change(&["creators", "everyone"]);
+    let ben = ada.invite("ben");
+    let (team, file) = (ben.circle("team", &[]), put(&site, &ben, b"photo"));
+    ben.sync();
+    transfer("backup", &site, &relay);
+    record(&ben, &team, &file);
+    ben.sync();
+    record(&ada, "store", "first");
+    let copy = record(&ben, "store", &file);
+    sync_in_turn(&[&ada, &ben, &ada]);
+    assert!(ben.outcome(&copy).starts_with("lost"));
+    assert_fails(&ada, &file, "NotAMember");
+
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.sync();
+    let fetched = get(&ada, &file, &[]);
+    assert!(fetched.is_err(), "the restore has shared the file");
+}
