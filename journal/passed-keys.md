@@ -36,4 +36,4 @@ The simulation's two models had landed late writes on whichever row had the key,
 
 ## What remains
 
-See [relook-4](bugs/relook-4-a-restore-picks-another-parent.md) and [verdicts-1](bugs/verdicts-1-an-undo-gives-a-child-to-a-replaced-parent.md).
+See [relook-4](bugs/relook-4-a-restore-picks-another-parent.md).

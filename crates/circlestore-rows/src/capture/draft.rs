@@ -10,6 +10,7 @@ use super::{
     dependencies::{Assumptions, Fingerprint, InsertedRows},
     late_writes::Passage,
     meaning::{self, Meaning, Rekeyed},
+    replacements::FormerParents,
     restore,
 };
 use crate::{
@@ -219,9 +220,11 @@ impl Draft {
             }
         }
         draft.inserted.0.extend(emptied);
-        edits
-            .into_iter()
-            .try_for_each(|edit| draft.add(tables, edit, &born, strict))?;
+        let former_parents = FormerParents::by(tables.catalog(), &edits);
+        for edit in edits {
+            former_parents.mark(&edit, &mut draft);
+            draft.add(tables, edit, &born, strict)?;
+        }
         Ok(draft)
     }
 

@@ -14,7 +14,7 @@ use super::{
     restore::{key_of, row_of},
 };
 use crate::{
-    Handover, Handovers, OpenedPart, Read, Result, RowChange, Value,
+    Handover, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     schema::{ReferenceId, TableId},
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
@@ -76,7 +76,8 @@ impl Rekeyed {
                 |(first, last): &(Key, Key)| Some((*indexes.get(first)?, *indexes.get(last)?));
             part.terms.additions.rekeyed = self.0.iter().filter_map(pair).collect();
 
-            let (mut passed, mut handovers) = (BTreeSet::new(), Handovers::default());
+            let mut handovers = std::mem::take(&mut part.terms.additions.handovers);
+            let mut passed = BTreeSet::new();
             for key in self.keys() {
                 let change = indexes.get(key).map(|&it| &part.changes[it as usize]);
                 if (lasts.contains(key) || !matches!(change, Some(RowChange::Delete { .. })))

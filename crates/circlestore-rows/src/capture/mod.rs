@@ -31,6 +31,7 @@ pub(crate) mod recorder;
 mod renumbering;
 mod retried_keys;
 
+mod replacements;
 mod restore;
 mod retrying;
 mod sandbox;

@@ -22,7 +22,7 @@ use super::{
     into_circles::{Assignments, Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
     meaning::Rekeyed,
-    new_keys,
+    new_keys, replacements,
 };
 use crate::{
     Error, Result, Value,
@@ -314,6 +314,7 @@ pub(crate) fn finish_capture(
         succeeded,
     } = take_edits(tables, sandbox, local_tables)?;
     let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
+    replacements::keep_only(tables, &mut draft, &succeeded);
     let handed_over = rekeyed.keys();
     for key in succeeded {
         let (table, former) = tables.row_with(&key)?;

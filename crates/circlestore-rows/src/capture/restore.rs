@@ -411,9 +411,20 @@ fn naming(
     chosen: &BTreeMap<&Key, &Nameable>,
 ) -> OpenedPart {
     let (mut changes, mut reads) = (Vec::new(), Vec::new());
-    for (change, read) in part.changes_and_reads() {
+    let mut replaced = Vec::new();
+    for (index, (change, read)) in (0..).zip(part.changes_and_reads()) {
         let (table, row) = row_of(tables, audience, change);
         if !chosen.contains_key(&Key::primary(table, &row)) {
+            if (part
+                .terms
+                .additions
+                .handovers
+                .replaced
+                .binary_search(&index))
+            .is_ok()
+            {
+                replaced.push(changes.len() as u32);
+            }
             changes.push(change.clone());
             reads.push(read.clone());
         }
@@ -425,6 +436,7 @@ fn naming(
         ..crate::PartConditions::default()
     };
     (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
+    terms.additions.handovers.replaced = replaced;
     (terms.additions.seen).clone_from(&part.terms.additions.seen);
     if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
         let mut own: Vec<_> = chosen

@@ -15,6 +15,7 @@ const BEDS: &str = "CREATE TABLE bed (number INTEGER PRIMARY KEY, patient TEXT);
     CREATE TABLE lamp (id TEXT PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE SET NULL ON UPDATE CASCADE);";
 const SWAP: &str = "UPDATE bed SET number = -number; UPDATE bed SET number = 3 + number";
 const DISCHARGE: &str = "DELETE FROM bed WHERE number = 1";
+const REPLACE: &str = "REPLACE INTO bed VALUES (1, 'Ivy')";
 const CLOSE_UP: &str = "UPDATE bed SET number = number - 1";
 const CHILDREN: &str = "SELECT child || '|' || patient FROM bed
     JOIN (SELECT drug AS child, bed FROM drip UNION ALL SELECT * FROM lamp) ON bed = number ORDER BY 1";
@@ -57,6 +58,11 @@ fn an_undo_gives_no_child_to_the_row_that_has_its_parents_key() {
         &[&*at_once][..],
         &[DISCHARGE, CLOSE_UP],
         &[DISCHARGE, "INSERT INTO bed VALUES (1, 'Ivy')"],
+        &[&format!("{DISCHARGE}; INSERT INTO bed VALUES (1, 'Ivy')")],
+        &[REPLACE],
+        &[&format!(
+            "DELETE FROM drip; UPDATE lamp SET bed = NULL; {REPLACE}"
+        )],
     ] {
         let mut device = ward();
         device.write("INSERT INTO lamp VALUES ('lamp', 1)");
@@ -66,6 +72,38 @@ fn an_undo_gives_no_child_to_the_row_that_has_its_parents_key() {
         assert_eq!(device.undo(&writes[0], BEN).1, 0);
         assert_eq!(device.read(CHILDREN), ["lamp|Rosa", "saline|Rosa"]);
     }
+}
+
+#[test]
+fn an_undo_gives_the_children_back_once_their_parent_is_as_it_was_or_if_it_was_only_updated() {
+    for (writes, child) in [
+        (&["REPLACE INTO bed VALUES (1, 'Rosa')"][..], "saline|Rosa"),
+        (&[REPLACE, "UPDATE bed SET patient = 'Rosa'"], "saline|Rosa"),
+        (&[REPLACE, DISCHARGE], "saline|Rosa"),
+        (
+            &["UPDATE bed SET patient = 'Rose'; DELETE FROM drip"],
+            "saline|Rose",
+        ),
+    ] {
+        let mut device = ward();
+        let writes = Vec::from_iter(writes.iter().map(|it| device.write(it)));
+        assert_eq!(device.undo(&writes[0], BEN).1, 0);
+        assert_eq!(device.read(CHILDREN), [child]);
+    }
+}
+
+#[test]
+fn a_replacement_that_was_restored_gets_no_child_by_an_undo_and_is_an_update_to_late_writes() {
+    let mut device = ward();
+    let replace = device.make(REPLACE);
+    let late = device.make("INSERT INTO lamp VALUES ('lamp', 1)");
+    device.write("UPDATE bed SET patient = 'Rose' WHERE number = 1");
+    assert_eq!(device.loss(&replace), Some(Loss::ChangedSinceRead));
+    let again = device.rows.resolver().draft_restoration(replace.id, None);
+    let again = Entry::new(again.unwrap().parts);
+    assert_eq!((device.loss(&again), device.loss(&late)), (None, None));
+    assert_eq!(device.undo(&again, BEN), (0, 2));
+    assert_eq!(device.read(CHILDREN), ["lamp|Ivy"]);
 }
 
 #[test]

@@ -17,21 +17,6 @@ fn ward() -> Pair {
     Pair::new(&schema, rows)
 }
 
-// Known issue verdicts-1.
-#[test]
-#[should_panic(expected = "the replacement gets the children")]
-fn an_undo_gives_no_child_to_a_row_that_the_same_write_has_put_under_its_parents_key() {
-    let mut it = ward();
-    let replace = write(&it.ada, "REPLACE INTO bed VALUES (1, 'Omar')");
-    it.sync();
-    _ = it.ada.undo_delete(replace, None);
-    assert_eq!(
-        it.read("SELECT drug FROM drip"),
-        "",
-        "the replacement gets the children"
-    );
-}
-
 // Known issue K14.
 #[test]
 #[should_panic(expected = "the copy lacks it")]
