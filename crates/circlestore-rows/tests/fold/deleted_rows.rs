@@ -73,6 +73,9 @@ fn a_late_undo_loses_whatever_has_happened_since_the_first() {
         let [mut member, mut away] = publisher_and_loader();
         let delete = member.write(sql);
         away.fold(&delete);
+        if sql.starts_with("REPLACE") {
+            away.fold(&member.write(crate::undeleting::AS_IT_WAS));
+        }
         let late = first_write(&away, &delete, audience, CLEO);
         assert_eq!(member.undo(&delete, BEN).1, 0);
         member.write(sql);
@@ -318,6 +321,7 @@ fn a_nulled_reference_counts_as_left_while_its_row_is_moved_or_deleted() {
 fn an_undo_leaves_a_reference_that_is_set_while_it_is_on_its_way() {
     let mut device = with_rows();
     let delete = device.write("DELETE FROM bed; REPLACE INTO ward (id) VALUES ('w')");
+    device.write(crate::undeleting::AS_IT_WAS);
     device.write("INSERT INTO bed VALUES (1, '', 'w')");
     let undo = first_write(&device, &delete, Audience::Store, BEN);
     device.write("UPDATE trolley SET ward = 'x' WHERE id = 't'");

@@ -316,12 +316,19 @@ fn nothing_is_noted_of_a_move_or_kept_of_a_purged_circle() {
     );
 }
 
+/// Gives a ward that has been replaced its former values.
+pub const AS_IT_WAS: &str =
+    "UPDATE ward SET (name, secret) = (SELECT content ->> 'name', content ->> 'secret'
+    FROM circlestore_deletions WHERE table_name = 'ward') WHERE id = 'w'";
+
 #[test]
 fn an_undo_of_a_replace_sets_the_references_that_it_nulled() {
     let mut device = with_rows();
     let replace = device.write("REPLACE INTO ward (id, name) VALUES ('w', 'New')");
     let linked = "SELECT count(ward) FROM trolley";
+    assert_eq!(device.undo(&replace, BEN).0, 0);
     assert_eq!(device.read(linked), ["0"]);
+    device.write(AS_IT_WAS);
     assert_eq!(device.undo(&replace, BEN).1, 0);
     assert_eq!(device.read(linked), ["2"]);
 }
