@@ -34,6 +34,8 @@ struct KeyPast {
     departures: Vec<Departure>,
     /// Whether readers remember the key beyond the retention.
     is_remembered: bool,
+    /// Where its row left, if that is forgotten and is all that they remember.
+    forgotten: Option<u64>,
     /// The write that last passed it to another row, and the one that last brought that row.
     passed_by: Option<[WriteId; 2]>,
 }
@@ -76,8 +78,15 @@ fn key_of<'c>(table: &ModelTable, change: &'c RowChange) -> Option<&'c Value> {
 
 impl ModelKeys {
     pub fn forget(&mut self, audience: Audience, through: u64) {
-        for (_, past) in self.0.iter_mut().filter(|it| it.0.1 == audience) {
-            past.departures.retain(|it| it.position > through);
+        for ((.., key), past) in self.0.iter_mut().filter(|it| it.0.1 == audience) {
+            let forgotten = past.departures.extract_if(.., |it| it.position <= through);
+            let is_a_uuid = key.split('-').map(str::len).eq([9, 4, 4, 4, 13]);
+            if let Some(last) = forgotten
+                .last()
+                .filter(|_| !past.is_remembered && !is_a_uuid)
+            {
+                past.forgotten = Some(last.position);
+            }
         }
     }
 
@@ -133,7 +142,16 @@ impl ModelKeys {
             };
             let past = self.0.entry(place.clone()).or_default();
             let last = past.departures.last();
-            let is_another = last.map_or(past.is_remembered, |it| own != Some(it.position));
+            let forgotten = past.forgotten.take();
+            let is_another = match (last, forgotten, &part.terms.purpose) {
+                (Some(last), ..) => own != Some(last.position),
+                (None, None, _) => past.is_remembered,
+                (None, Some(at), WritePurpose::Restore(it)) => {
+                    it.as_ref().is_some_and(|it| it.position.0 != at)
+                }
+                (None, Some(_), _) => true,
+            };
+            past.is_remembered |= forgotten.is_some();
             let merges = row.table.starts_with("upsert_") && former_key(place).is_none();
             past.passed_by = match is_another && !merges {
                 true => Some([write.id; 2]),

@@ -41,8 +41,6 @@ struct Touch {
     player: usize,
     key: Key,
     action: Action,
-    /// The shape at its position.
-    shape: Shape,
 }
 
 impl Touch {
@@ -132,39 +130,6 @@ impl Judge {
         self.model.has(key) && arrival.is_some_and(|it| it[0].is_unseen_by(item))
     }
 
-    /// Whether a client's last two rows were referenced just as it is now. Readers follow no value through a conversion.
-    fn is_spelled_alike(&self, client: i64) -> bool {
-        let own = Vec::from_iter(
-            self.touches
-                .iter()
-                .filter(|it| it.key == Key::Client(client)),
-        );
-        let writes = own.chunk_by(|one, other| one.position == other.position);
-        let left = writes
-            .clone()
-            .rfind(|it| matches!(it[it.len() - 1].action, Action::Delete));
-        let came = writes
-            .clone()
-            .rfind(|it| matches!(it[0].action, Action::Insert(_)));
-        left.zip(came).is_some_and(|(left, came)| {
-            let (left, came) = (left[0].shape, came[0].shape);
-            // Readers follow a primary key even while nothing references it, and once it is converted back.
-            let is_keyed_alike = |it: Shape| it.spelling_of_keys() == self.shape.spelling_of_keys();
-            let (references_code, _) = self.shape.spelling_of_references();
-            if !references_code && is_keyed_alike(left) && is_keyed_alike(came) {
-                return true;
-            }
-            let mut later = self
-                .migrations
-                .iter()
-                .filter(|it| it.to.number > left.number);
-            later.all(|it| it.to.spelling_of_keys() == left.spelling_of_keys())
-                && [left, came]
-                    .iter()
-                    .all(|it| it.spelling_of_references() == self.shape.spelling_of_references())
-        })
-    }
-
     fn apply(&mut self, position: u64, item: &Item, changes: &[Change]) -> Checked {
         let named = changes
             .iter()
@@ -179,9 +144,7 @@ impl Judge {
                 continue;
             }
             let is_orphaned = (change.parent()).is_some_and(|it| {
-                passed.contains(&Key::Client(it))
-                    && self.is_spelled_alike(it)
-                    && self.model.client_of(key) != Some(it)
+                passed.contains(&Key::Client(it)) && self.model.client_of(key) != Some(it)
             });
             let action = match change.action {
                 Action::Insert(_) if is_orphaned => Action::Insert(Some(NO_CLIENT)),
@@ -204,7 +167,6 @@ impl Judge {
                 player: item.player,
                 key,
                 action: change.action,
-                shape: self.shape,
             }));
         }
         if item.shape != self.shape {
@@ -241,7 +203,17 @@ impl Judge {
                 let is_rival = |it: &Touch| it.is_unseen_by(item) && moved.contains(&it.key);
                 // A write that must lose anyway is not shown, so its device has no rows to convert it from.
                 let has_lost_a_claim = changes.iter().any(|it| self.was_claimed_first(item, it));
+                let is_respelled = (missed.clone()).any(|it| {
+                    it.to.spelling_of_references() != item.shape.spelling_of_references()
+                });
+                let has_deleted_a_parent = |it: &Touch| {
+                    matches!(it.action, Action::Delete)
+                        && changes
+                            .iter()
+                            .any(|change| change.parent().map(Key::Client) == Some(it.key))
+                };
                 is_stopped
+                    || is_respelled && self.touches.iter().any(has_deleted_a_parent)
                     || self.touches.iter().any(is_rival)
                     || !moved.is_empty() && (follows_a_loss || has_lost_a_claim)
             }

@@ -178,12 +178,7 @@ pub struct Migration {
 }
 
 impl Shape {
-    /// How a client's key is spelled, whatever its type.
-    pub fn spelling_of_keys(&self) -> (bool, String) {
-        (self.has_wide_key, self.id.literal(1).replace('\'', ""))
-    }
-
-    /// The same for the value by which a visit references it.
+    /// How the value by which a visit references a client is spelled, whatever its type.
     pub fn spelling_of_references(&self) -> (bool, String) {
         (
             self.references_code,
