@@ -30,10 +30,21 @@ is otherwise folded as if its row were only deleted. Undos, restores and retries
 | The part names the position that its author had read. | Positions change when a relay loses its log, and every write would pay for it. Write ids last, and most writes name none. |
 | The part loses. | A circle's part of a spanning write may not lose for what happens in the store. A missing row has rules for that already. |
 | Holders are records, and end with the retention. | A circle that is replayed later must reach the same verdicts, and its conflicts outlast the retention. |
-| Every vacated key is kept for good. | State would grow with all rows ever deleted. |
 
 The simulation's two models had landed late writes on whichever row had the key, and so agreed with the bug. They now follow keys too. That found hidden keys, which an app can reuse, and keys whose type a migration changes.
 
-## What remains
+## After the retention, and across conversions
 
-See [relook-4](bugs/relook-4-a-restore-picks-another-parent.md).
+At first a vacated key was forgotten with its row, so that state would not grow with all rows ever deleted. A write that had waited for longer then reached the key's next row.
+
+| option | why not |
+| --- | --- |
+| An old write carries a hash of the row that its author saw. | Any concurrent edit of another column would make it miss. |
+| The writer's device notices the delete. | It sends before it catches up, and a checkpoint does not show a delete and an insert. |
+| Keep the whole record for good. | Its hash of the row's values would let a newcomer test guesses at a row that is meant to be forgotten. |
+| Keep a holder with only the key's hash, and none for a UUID. | Chosen. State grows only with deleted keys that another row could take. |
+
+Without the values, a row that is typed in again counts as another. Only a circle's nulled reference is set to it, since the guide gives no other way to have that back.
+
+A hash cannot follow a conversion. But the writer converts a late write, and still has the old value, so she looks up that value's holder and lets the write lose.
+A primary key needs nothing: a write whose key the new type would respell already loses.

@@ -1,6 +1,6 @@
 # relook-4: a restore or a late write reaches the row that has taken a key
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by.** Independent testing of the fixes to keys.
 
@@ -8,8 +8,9 @@ Status: partly fixed.
 
 **Cause.** Nothing but a key named a row. Comparing values was tried first, and cannot tell a parent that is back and edited from another row.
 
-**Fix.** [Holders](../passed-keys.md#holders). Two cases remain. A write that has waited for over the retention misses a key that was reused only after its old row was forgotten. And no passing is followed through a migration that converts the key or changes which column is referenced.
+**Fix.** [Holders](../passed-keys.md#holders). They first left two cases, which [were closed later](../passed-keys.md#after-the-retention-and-across-conversions): a key that was reused only after its old row was forgotten, and a referenced value that a migration converts.
 
-**Test.** `attacks/reused_keys.rs`, and `fold/passed_keys.rs`, which has the first remaining case as an expected failure.
+**Test.** `attacks/reused_keys.rs`, and the tests in `fold/passed_keys.rs` whose names begin with `a_late_`.
 
-**Cost.** One more record for each key that a row leaves, about 50 bytes for good for each key that is reused, and a lookup for each changed row and reference. None of it was timed.
+**Cost.** One more record for each key that a row leaves, and a lookup for each changed row and reference. A holder of about 50 bytes stays for each deleted key that is no UUID, until its table is dropped.
+A late write whose reference is converted loses as `SchemaChanged` if its parent was deleted, even if that has been undone. None of it was timed.

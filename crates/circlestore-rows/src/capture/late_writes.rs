@@ -13,7 +13,7 @@ use circlestore_protocol::{Audience, Position, WriteId, limits};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Draft,
+    Draft, converted_parents,
     dependencies::{Fingerprint, losses_seen},
     restore::row_of,
 };
@@ -203,6 +203,7 @@ impl Converting<'_> {
     }
 
     fn part(&mut self, audience: Audience, part: &mut OpenedPart) -> Result<()> {
+        let writes_seen = part.writes_seen();
         let (tables, terms) = (self.tables, &mut part.terms);
         let since = Since {
             tables,
@@ -244,6 +245,7 @@ impl Converting<'_> {
             let read = terms.reads.get(index).unwrap_or(NOTHING);
             let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);
             let converted = missed.convert(change, (read, expected), seen)?;
+            converted_parents::check(since, &writes_seen, (change, &converted.change))?;
             let is_copied = converted.change.table() != table.id;
             if terms.strict && !matches!(change, RowChange::Insert { .. }) {
                 let read = self.strict_read(missed, read, edit)?;

@@ -4,6 +4,7 @@ mod actions;
 pub(crate) mod authorizer;
 mod cascades;
 
+mod converted_parents;
 mod counters;
 mod defaults;
 mod deferring;

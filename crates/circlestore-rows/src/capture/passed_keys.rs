@@ -41,6 +41,8 @@ pub(crate) struct PassedKeys {
     keys: BTreeSet<ShortHash>,
     /// The referenced values of the deleted parents that those keep from coming back.
     barred: BTreeSet<ShortHash>,
+    /// Those of the `keys` whose former rows are forgotten, so that nobody could have typed them in as they were.
+    uncompared: BTreeSet<ShortHash>,
 }
 
 impl PassedKeys {
@@ -83,6 +85,7 @@ impl PassedKeys {
             for (key, holder) in holders {
                 if is_another_row(&history, position, key, &holder)? {
                     passed.keys.insert(key);
+                    (passed.uncompared).extend((holder.since == Holder::UNCOMPARED).then_some(key));
                 }
             }
 
@@ -117,6 +120,12 @@ impl PassedKeys {
     /// It may be true of a key that no row has at present.
     pub(crate) fn contains(&self, key: &Key) -> bool {
         self.keys.contains(&key.into())
+    }
+
+    /// Whether a nulled reference must not be set to this value again. Once its parent is forgotten, typing one in is the only
+    /// way to have it back.
+    pub(super) fn bars_relinking(&self, value: &Key) -> bool {
+        self.contains(value) && !self.uncompared.contains(&value.into())
     }
 
     pub(super) fn bar(&mut self, value: &Key) {
@@ -200,6 +209,7 @@ impl Comparison<'_> {
                     self.passed.keys.remove(&key);
                 } else if !is_the_same && !is_on_record {
                     self.passed.keys.insert(key);
+                    self.passed.uncompared.remove(&key);
                 }
             }
         }

@@ -567,6 +567,10 @@ impl<'a> UndoPlanner<'a> {
         may_be_nulled: bool,
         is_coming: impl Fn(&Key) -> bool,
     ) -> Result<bool> {
+        let is_another = |parent: &Key| match edit.old {
+            Some(_) => undo.passed.bars_relinking(parent),
+            None => undo.passed.contains(parent),
+        };
         for (id, reference) in self.tables.catalog().schema()[edit.table].references_with_ids() {
             let is_needed = reference.holds_at(LATEST)
                 && edit.changes_any(&reference.columns)
@@ -578,7 +582,7 @@ impl<'a> UndoPlanner<'a> {
                 .and_then(|row| reference.values(row))
                 && let parent = Key::referenced(reference, &values)
                 && !is_coming(&parent)
-                && (undo.passed.contains(&parent) || !self.tables.has_parent(id, &values)?)
+                && (is_another(&parent) || !self.tables.has_parent(id, &values)?)
             {
                 return Ok(false);
             }

@@ -11,8 +11,9 @@ use super::{Fold, verdict};
 use crate::{
     OpenedPart, Result, RowChange,
     key::Key,
-    schema::LATEST,
+    schema::{LATEST, Reference, Table},
     state::{deletions::vacated::KeyHistory, holders::Holder},
+    value::Row,
 };
 
 impl Fold<'_> {
@@ -27,12 +28,7 @@ impl Fold<'_> {
             Audience::Store => self.tables.holder_in_store(key.into(), self.position)?,
             Audience::Circle(_) => self.tables.holder(home, key.into())?,
         };
-        let is_unseen = |it: &Holder| {
-            it.has_passed()
-                && it.arrived_at != self.position
-                && !seen.contains(&it.passed_by)
-                && !seen.contains(&it.arrived_by)
-        };
+        let is_unseen = |it: &Holder| it.is_unseen(seen) && it.arrived_at != self.position;
         let Some(holder) = holder.filter(is_unseen) else {
             return Ok(None);
         };
@@ -50,7 +46,7 @@ impl Fold<'_> {
     ) -> Result<Option<Position>> {
         let (seen, mut positions) = (part.writes_seen(), Vec::new());
         for change in &part.changes {
-            let Ok((table, mut row)) = verdict(self.check_shape(audience, change))? else {
+            let Ok((table, row)) = verdict(self.check_shape(audience, change))? else {
                 continue;
             };
             if !matches!(change, RowChange::Insert { .. }) {
@@ -60,29 +56,34 @@ impl Fold<'_> {
                     &Key::primary(table, &row),
                 )?);
             }
-            if let RowChange::Update { values, .. } = change {
-                (values.iter()).for_each(|(id, value)| row[*id] = value.clone());
-            }
-            for reference in table
-                .references
-                .iter()
-                .filter(|it| it.holds_at(self.position))
-            {
-                let is_written = match change {
-                    RowChange::Insert { .. } => true,
-                    RowChange::Update { values, .. } => {
-                        values.iter().any(|it| reference.columns.contains(&it.0))
-                    }
-                    RowChange::Delete { .. } => false,
-                };
-                if let Some(values) = reference.values(&row).filter(|_| is_written)
-                    && let Some(home) = reference.parent_audience(&row, audience)
-                {
-                    let parent = Key::referenced(reference, &values);
-                    positions.extend(self.passed_unseen(&seen, home, &parent)?);
-                }
+            for (home, parent) in parents_named((table, row), change, (audience, self.position)) {
+                positions.extend(self.passed_unseen(&seen, home, &parent)?);
             }
         }
         Ok(positions.into_iter().min())
     }
+}
+
+/// The values to which a change sets references, each with its audience. `row` has the change's key, or all of an insert.
+pub(crate) fn parents_named(
+    (table, mut row): (&Table, Row),
+    change: &RowChange,
+    (audience, at): (Audience, Position),
+) -> BTreeSet<(Audience, Key)> {
+    if let RowChange::Update { values, .. } = change {
+        (values.iter()).for_each(|(id, value)| row[*id] = value.clone());
+    }
+    let is_written = |reference: &&Reference| match change {
+        RowChange::Insert { .. } => true,
+        RowChange::Update { values, .. } => {
+            values.iter().any(|it| reference.columns.contains(&it.0))
+        }
+        RowChange::Delete { .. } => false,
+    };
+    let parent = |reference: &Reference| {
+        let value = Key::referenced(reference, &reference.values(&row)?);
+        Some((reference.parent_audience(&row, audience)?, value))
+    };
+    let references = table.references.iter().filter(|it| it.holds_at(at));
+    references.filter(is_written).filter_map(parent).collect()
 }

@@ -7,6 +7,8 @@
 //! Holders are kept as the [versions](super::versions) of a table that does not exist, under hashes of their keys. That
 //! makes them state: they are in the digest, and in checkpoints. They outlast the retention.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,12 @@ use super::{
     tables::Tables,
     versions::{Revision, Version, Versioned, Versions},
 };
-use crate::{Result, key::Key, order::SortKey, schema::TableId};
+use crate::{
+    Result,
+    key::Key,
+    order::SortKey,
+    schema::{ColumnId, TableId},
+};
 
 /// The table under which holders are kept. It sorts after every real one.
 pub(crate) const TABLE: TableId = TableId(u16::MAX);
@@ -53,6 +60,16 @@ pub(crate) fn start(audience: Audience) -> Versioned {
     }
 }
 
+/// A key's table and its last column, by which a drop finds its holder.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct KeySource(pub(crate) [u8; 4]);
+
+impl KeySource {
+    pub(crate) fn new(table: TableId, column: ColumnId) -> Self {
+        Self((u32::from(table.0) << 16 | u32::from(column as u16)).to_be_bytes())
+    }
+}
+
 /// The last row to have come to a key.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Holder {
@@ -69,6 +86,33 @@ pub(crate) struct Holder {
 }
 
 impl Holder {
+    /// The [`since`](Self::since) of a row that came after the values of the key's only former row were forgotten.
+    pub(crate) const UNCOMPARED: Position = Position(1);
+
+    /// For a key that has had one row, once the `Forget` at `now` reaches its leaving. It has the key's source in the place
+    /// of a write that passed it, and the position of that leaving in the place of values.
+    pub(crate) fn of_forgotten(source: KeySource, left_at: Position, now: Position) -> Self {
+        let mut passed_by = WriteId::default();
+        passed_by.0[..size_of::<KeySource>()].copy_from_slice(&source.0);
+        Self {
+            passed_by,
+            arrived_at: now,
+            arrived_as: ShortHash(left_at.0.to_le_bytes()),
+            ..Self::default()
+        }
+    }
+
+    /// That of [such a holder](Self::of_forgotten).
+    pub(crate) fn source(&self) -> KeySource {
+        KeySource(std::array::from_fn(|index| self.passed_by.0[index]))
+    }
+
+    /// Where the row left, if this is [such a holder](Self::of_forgotten).
+    pub(crate) fn forgotten_departure(&self) -> Option<Position> {
+        let left_at = Position(u64::from_le_bytes(self.arrived_as.0));
+        (*self == Self::of_forgotten(self.source(), left_at, self.arrived_at)).then_some(left_at)
+    }
+
     pub(crate) fn of(version: &Version) -> Self {
         let [passed_at, passed_by, arrived_at, arrived_by, since, values] = version.as_numbers();
         let position = |it: i64| Position(it.cast_unsigned());
@@ -91,6 +135,11 @@ impl Holder {
             self.since.0.cast_signed(),
             i64::from_le_bytes(self.arrived_as.0),
         ])
+    }
+
+    /// Whether the key has passed, and by none of these writes.
+    pub(crate) fn is_unseen(&self, seen: &BTreeSet<WriteId>) -> bool {
+        self.has_passed() && !seen.contains(&self.passed_by) && !seen.contains(&self.arrived_by)
     }
 
     /// Whether another row has had the key.
@@ -142,10 +191,10 @@ impl Tables<'_> {
         &self,
         audience: Audience,
         key: ShortHash,
-        holder: &Holder,
+        holder: Option<&Holder>,
     ) -> Result<Revision> {
         let (row, versions) = (key.record(audience), Versions(self.connection()));
-        let (old, new) = (versions.get(&row)?, Some(holder.as_version()));
+        let (old, new) = (versions.get(&row)?, holder.map(Holder::as_version));
         versions.set(&row, new.as_ref())?;
         Ok(Revision { row, old, new })
     }

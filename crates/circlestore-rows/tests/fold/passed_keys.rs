@@ -303,21 +303,125 @@ fn a_device_that_loads_a_delta_knows_which_keys_have_passed_after_the_retention_
     );
 }
 
-// Known issue relook-4.
 #[test]
-#[should_panic(expected = "it lands on the new row")]
-fn a_late_edit_misses_a_row_that_has_taken_its_key_after_the_retention() {
-    let mut device = ward();
-    let late = device.make("UPDATE bed SET patient = 'Rose' WHERE number = 1");
+fn a_late_write_misses_a_row_that_has_taken_its_key_after_the_retention() {
+    for sql in [
+        "UPDATE bed SET patient = 'Rose' WHERE number = 1",
+        "INSERT INTO drip VALUES ('insulin', 1)",
+        DISCHARGE,
+    ] {
+        let (mut device, mut loader) = (ward(), Device::blank(&[]));
+        let (late, from) = (device.make(sql), device.position);
+        let full = device.publish(Audience::Store, None);
+        loader.load(&full, ImportMode::Install).unwrap();
+        device.write(DISCHARGE);
+        device.forget_all();
+        let delta = device.publish(Audience::Store, Some(from));
+        loader.load(&delta, ImportMode::Advance(from)).unwrap();
+        loader.position = device.position;
+        loader.fold(&device.write("INSERT INTO bed VALUES (1, 'Zed')"));
+        for device in [&mut device, &mut loader] {
+            device.fold(&late);
+            if let Ok(again) = device.rows.resolver().draft_restoration(late.id, None) {
+                device.fold(&Entry::new(again.parts));
+            }
+            device.write("UPDATE bed SET patient = patient || '!'");
+            assert_eq!(device.read("SELECT * FROM bed"), ["1|Zed!", "2|Omar!"]);
+            assert_eq!(device.read(CHILDREN), [""; 0]);
+            assert_eq!(device.conflicts().len(), usize::from(sql != DISCHARGE));
+        }
+        loader.assert_agrees(&device, Audience::Store);
+    }
+}
+
+#[test]
+fn a_forgotten_key_goes_with_its_table_also_on_a_device_that_loads_a_delta() {
+    let (mut device, mut loader) = (ward(), Device::blank(&[]));
+    let holders = |it: &Device| -> u32 {
+        let count = "SELECT count(*) FROM circlestore__versions WHERE table_id = 65535";
+        (it.rows.connection().query_one(count, [], |row| row.get(0))).unwrap()
+    };
+    device.write("INSERT INTO drip VALUES (uuid7(), 1)");
     device.write(DISCHARGE);
     device.forget_all();
-    device.write("INSERT INTO bed VALUES (1, 'Zed')");
-    device.fold(&late);
-    assert_eq!(
-        device.read("SELECT patient FROM bed WHERE number = 1"),
-        ["Zed"],
-        "it lands on the new row"
+    let (full, from) = (device.publish(Audience::Store, None), device.position);
+    loader.load(&full, ImportMode::Install).unwrap();
+    assert_eq!(holders(&loader), 2);
+    device.write("INSERT INTO drip VALUES ('insulin', 2)");
+    device.migrate("DROP TABLE drip");
+    device.write("DELETE FROM bed");
+    device.forget_all();
+    let delta = device.publish(Audience::Store, Some(from));
+    loader.load(&delta, ImportMode::Advance(from)).unwrap();
+    loader.assert_agrees(&device, Audience::Store);
+    assert_eq!(holders(&loader), 2, "only those of the beds stay");
+}
+
+#[test]
+fn a_nulled_reference_is_set_again_to_a_parent_that_is_typed_in_after_the_retention() {
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+    device.write("INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
+    let delete = device.write(DISCHARGE);
+    device.forget_all();
+    device.write("INSERT INTO bed VALUES (1, 'Rose')");
+    device.undo(&delete, BEN);
+    assert_eq!(device.read("SELECT near FROM chart"), ["1"]);
+}
+
+#[test]
+fn a_late_child_misses_a_row_that_has_taken_a_value_which_a_migration_converts() {
+    const CODES: &str = "CREATE TABLE bed (id PRIMARY KEY, code TEXT UNIQUE);
+        CREATE TABLE drip (drug PRIMARY KEY, bed TEXT REFERENCES bed (code) ON DELETE CASCADE)";
+    const UPPER: &str = "UPDATE bed SET code = upper(code); UPDATE drip SET bed = upper(bed)";
+    const DELETE: &str = "DELETE FROM bed";
+    for (steps, is_passed) in [
+        (&[UPPER][..], false),
+        (
+            &[DELETE, "INSERT INTO bed VALUES ('Zed', 'a')", UPPER],
+            true,
+        ),
+        (
+            &[DELETE, UPPER, "INSERT INTO bed VALUES ('Zed', 'A')"],
+            true,
+        ),
+        (
+            &[UPPER, DELETE, "INSERT INTO bed VALUES ('Zed', 'A')"],
+            true,
+        ),
+    ] {
+        for forgets in [false, true] {
+            let mut device = Device::new(CODES, &[]);
+            device.write("INSERT INTO bed VALUES ('Rosa', 'a')");
+            let late = device.make("INSERT INTO drip VALUES ('insulin', 'a')");
+            for &step in steps {
+                match step {
+                    UPPER => device.migrate(step),
+                    _ => drop(device.write(step)),
+                }
+                if forgets {
+                    device.forget_all();
+                }
+            }
+            let loss = device.loss(&device.converted(&late));
+            assert_eq!(loss.is_some(), is_passed, "{steps:?}, {forgets}");
+        }
+    }
+}
+
+#[test]
+fn a_late_edit_misses_a_row_that_has_taken_a_key_which_a_migration_respells() {
+    let mut device = Device::new("CREATE TABLE bed (id TEXT PRIMARY KEY, patient)", &[]);
+    device.write("INSERT INTO bed VALUES ('007', 'Rosa')");
+    let late = device.make("UPDATE bed SET patient = 'Rose'");
+    device.write("DELETE FROM bed");
+    device.write("INSERT INTO bed VALUES ('007', 'Zed')");
+    device.migrate(
+        "CREATE TABLE new (id INT PRIMARY KEY, patient); INSERT INTO new SELECT * FROM bed;
+         DROP TABLE bed; ALTER TABLE new RENAME TO bed",
     );
+    device.fold(&device.converted(&late));
+    assert_eq!(device.read("SELECT * FROM bed"), ["7|Zed"]);
+    assert_eq!(device.conflicts().len(), 1);
 }
 
 // Known issue K28.

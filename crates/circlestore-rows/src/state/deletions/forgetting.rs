@@ -121,6 +121,7 @@ impl Filing<'_> {
                 let record = record?;
                 has_changed_state |= record.is_state;
                 self.remove(&record)?;
+                self.remember_key(&record)?;
                 if !lasting.is_empty() {
                     let kept = match lasting.contains(&record.ordinal) {
                         true => record,
@@ -156,9 +157,9 @@ impl Filing<'_> {
     }
 
     fn set_mark(&mut self, through: Position) -> Result<()> {
-        if let Some(old) = self.tables.mark(self.audience)? {
-            self.remove(&old)?;
-        }
+        let old = self.tables.mark(self.audience)?;
+        old.iter().try_for_each(|it| self.remove(it))?;
+        self.forget_dropped_keys(old.map_or(Position::START, |it| it.kept_from), through)?;
         self.insert(&Record {
             audience: self.audience,
             origin: Origin::of_migration(MARK.0),

@@ -4,6 +4,9 @@
 //! or by being set aside. A row that then comes to the key is the same row if an undo or a restore of that write brings it,
 //! if it has just the values and the parents that it left with, or if it comes back from the key that it went to. Any other makes the key
 //! [pass](crate::state::holders).
+//!
+//! A write can wait for longer than the retention. So when a record is forgotten, its key gets a [holder](Holder::of_forgotten)
+//! with none of the row's values. A row's own UUID gets none, since no other row takes that by chance.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,14 +14,14 @@ use circlestore_protocol::{Audience, Position};
 
 use super::{Filing, Kind, Record, table_for};
 use crate::{
-    Result, WritePurpose,
+    Result, Value, WritePurpose,
     key::Key,
     schema::{Reference, Table},
     state::{
         catalog::{Catalog, ReferencedKey},
         conflicts::Origin,
         edit::RowEdit,
-        holders::{Holder, ShortHash},
+        holders::{Holder, KeySource, ShortHash},
         reference_history::{EVENTS_IN_A_PAGE, HistoryPage, ReferenceHistory},
         tables::Tables,
     },
@@ -36,24 +39,30 @@ pub(crate) struct Vacated {
     pub(crate) since: Position,
     /// The row's values, or its new primary key.
     trace: ShortHash,
+    /// `None` if the key is the row's own UUID.
+    source: Option<KeySource>,
 }
 
 impl Vacated {
     /// They sort by key, and then by position.
     fn encode(&self, key: ShortHash) -> Vec<u8> {
         let [at, since] = [self.at, self.since].map(|it| it.0.to_be_bytes());
-        [key.0, at, since, self.trace.0].concat()
+        let mut bytes = [key.0, at, since, self.trace.0].concat();
+        bytes.extend(self.source.into_iter().flat_map(|it| it.0));
+        bytes
     }
 
-    fn decode(bytes: &[u8]) -> Option<Self> {
-        let (&[_, at, since, trace], []) = bytes.as_chunks() else {
+    fn decode(bytes: &[u8]) -> Option<(ShortHash, Self)> {
+        let (&[key, at, since, trace], source) = bytes.as_chunks() else {
             return None;
         };
-        Some(Self {
+        let vacated = Self {
             at: Position(u64::from_be_bytes(at)),
             since: Position(u64::from_be_bytes(since)),
             trace: ShortHash(trace),
-        })
+            source: source.try_into().ok().map(KeySource),
+        };
+        Some((ShortHash(key), vacated))
     }
 }
 
@@ -75,8 +84,8 @@ struct Arrival {
 /// The keys that one entry's rows leave and come to, in one audience.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct KeyMoves {
-    /// Each with its [trace](Vacated::trace).
-    left: Vec<(ShortHash, ShortHash)>,
+    /// Each with its [trace](Vacated::trace), and its [source](Vacated::source).
+    left: Vec<(ShortHash, ShortHash, Option<KeySource>)>,
     arrivals: Vec<Arrival>,
     /// The position of the write whose rows it brings back.
     returns_from: Option<Position>,
@@ -114,6 +123,27 @@ pub(crate) fn keys_of(
         .into_iter()
         .chain(referenced);
     all.map(|(key, crosses)| ((&key).into(), crosses)).collect()
+}
+
+/// The [source](Vacated::source) of one of a row's keys.
+fn source_of(catalog: &Catalog, table: &Table, row: &Row, key: ShortHash) -> Option<KeySource> {
+    let referenced = catalog
+        .referenced_keys(table.id)
+        .iter()
+        .map(|it| &it.columns);
+    let columns = referenced
+        .filter(|it| **it != table.primary_key)
+        .find(|it| key == (&Key::of(table.id, it, row)).into())
+        .or((!has_its_own_uuid(table, row)).then_some(&table.primary_key))?;
+    Some(KeySource::new(table.id, columns.last()?.column))
+}
+
+/// Whether the row's primary key is a UUID that it does not have from a parent.
+fn has_its_own_uuid(table: &Table, row: &Row) -> bool {
+    table.sent_key().any(|id| {
+        let is_a_reference = |it: &Reference| it.since == table.since && it.columns.contains(&id);
+        row[id].as_uuid().is_some() && !table.references.iter().any(is_a_reference)
+    }) && table.sent_key().count() == 1
 }
 
 fn parents_of(table: &Table, at: Position, row: &Row) -> Vec<(Audience, ShortHash)> {
@@ -161,7 +191,8 @@ impl KeyMoves {
                 let trace = (new_keys.get(key))
                     .map_or_else(|| values_of(catalog, table, at, row), ShortHash::from);
                 let keys = keys_of(catalog, table, at, row).into_keys();
-                self.left.extend(keys.map(|it| (it, trace)));
+                self.left
+                    .extend(keys.map(|it| (it, trace, source_of(catalog, table, row, it))));
             }
             if let Some(row) = new {
                 let rekeyed = old_keys.get(key).map(|&old| (old.into(), key.into()));
@@ -261,7 +292,9 @@ impl<'a> KeyHistory<'a> {
             table_for(self.audience)
         ))?;
         let [first, last] = [from.0, u64::MAX].map(|at| [key.0, at.to_be_bytes()].concat());
-        let read = |row: &rusqlite::Row<'_>| Ok(Vacated::decode(&row.get::<_, Vec<u8>>(0)?));
+        let read = |row: &rusqlite::Row<'_>| {
+            Ok(Vacated::decode(&row.get::<_, Vec<u8>>(0)?).map(|it| it.1))
+        };
         let found = select.query_map((self.audience.to_string(), first, last), read)?;
         Ok(found
             .filter_map(Result::transpose)
@@ -299,9 +332,17 @@ impl<'a> KeyHistory<'a> {
     /// Adds one entry.
     pub(crate) fn follow(&mut self, origin: Origin, moves: &KeyMoves) -> Result<()> {
         let (at, mut vacated) = (origin.position, Vec::with_capacity(moves.left.len()));
-        for &(key, trace) in &moves.left {
+        for &(key, trace, source) in &moves.left {
             let since = self.holder(key)?.unwrap_or_default().since;
-            vacated.push((key, Vacated { at, since, trace }));
+            vacated.push((
+                key,
+                Vacated {
+                    at,
+                    since,
+                    trace,
+                    source,
+                },
+            ));
         }
         vacated.sort_unstable_by_key(|it| (it.0, it.1.trace));
         self.vacated.push(vacated);
@@ -339,9 +380,11 @@ impl<'a> KeyHistory<'a> {
             (arrival, has_a_new_parent),
             &vacated,
         )?;
-        let is_another = match vacated.first() {
-            Some(last) => own.is_none_or(|it| it.at != last.at),
-            None => former.is_some(),
+        let forgotten = former.and_then(|it| it.forgotten_departure());
+        let is_another = match (vacated.first(), forgotten) {
+            (Some(last), _) => own.is_none_or(|it| it.at != last.at),
+            (None, Some(left_at)) => !moves.spells_out && moves.returns_from != Some(left_at),
+            (None, None) => former.is_some(),
         };
         // A circle's conflicts outlast the retention, and must then still tell their parent from another row.
         let returns_to_circles = arrival.crosses && (own.is_some() || moves.spells_out);
@@ -349,9 +392,11 @@ impl<'a> KeyHistory<'a> {
             arrived_at: origin.position,
             arrived_by: origin.write,
             arrived_as: own.map_or(arrival.values, |it| it.trace),
-            ..former.unwrap_or_default()
+            ..former.filter(|_| forgotten.is_none()).unwrap_or_default()
         };
-        if is_another {
+        if is_another && vacated.is_empty() && forgotten.is_some() {
+            holder.since = Holder::UNCOMPARED;
+        } else if is_another {
             holder.since = own.map_or(origin.position, |it| it.since);
         }
         if is_another && !arrival.merges {
@@ -404,6 +449,47 @@ impl<'a> KeyHistory<'a> {
 }
 
 impl Filing<'_> {
+    /// Keeps what later writes need of a record that is being forgotten.
+    pub(super) fn remember_key(&mut self, record: &Record) -> Result<()> {
+        if let (Kind::Vacated, Value::Blob(bytes)) = (record.kind, &record.content)
+            && let Some((key, vacated)) = Vacated::decode(bytes)
+            && let Some(source) = vacated.source
+            && (self.tables.holder(self.audience, key)?)
+                .is_none_or(|it| it.forgotten_departure().is_some())
+        {
+            let holder = Holder::of_forgotten(source, vacated.at, self.at);
+            let revision = self.tables.set_holder(self.audience, key, Some(&holder))?;
+            self.digest.follow_version(&revision);
+        }
+        Ok(())
+    }
+
+    /// Erases that again, for the keys whose table or column was dropped after one position and `through` another.
+    pub(super) fn forget_dropped_keys(&mut self, after: Position, through: Position) -> Result<()> {
+        let schema = self.tables.catalog().installed_schema();
+        let mut dropped = BTreeSet::new();
+        for table in schema.into_iter().flat_map(|it| &it.tables) {
+            for (id, column) in table.columns.iter().enumerate() {
+                let mut drops = table.past.dropped.into_iter().chain(column.past.dropped);
+                if drops.any(|at| after < at && at <= through) {
+                    dropped.insert(KeySource::new(table.id, id));
+                }
+            }
+        }
+        let mut keys = Vec::new();
+        self.tables.scan_holders(self.audience, |key, holder| {
+            if holder.forgotten_departure().is_some() && dropped.contains(&holder.source()) {
+                keys.push(key);
+            }
+            !dropped.is_empty()
+        })?;
+        for key in keys {
+            let revision = self.tables.set_holder(self.audience, key, None)?;
+            self.digest.follow_version(&revision);
+        }
+        Ok(())
+    }
+
     /// Follows the entry at this position. Its other pages of the reference history must be there.
     pub(crate) fn follow_keys(
         &mut self,
@@ -423,7 +509,7 @@ impl Filing<'_> {
         let crossing = moves.arrivals.iter().filter(|it| it.crosses);
         let (crossing, mut former) = (BTreeSet::from_iter(crossing.map(|it| it.key)), Vec::new());
         for (key, holder) in &history.holders {
-            let revision = tables.set_holder(audience, *key, holder)?;
+            let revision = tables.set_holder(audience, *key, Some(holder))?;
             self.digest.follow_version(&revision);
             let old = revision.old.filter(|_| crossing.contains(key));
             former.extend(old.map(|it| (*key, Holder::of(&it))));
