@@ -247,6 +247,14 @@ impl Error {
         }
     }
 
+    /// Whether a stored value could not be read, as a text that is not UTF-8.
+    pub fn is_an_unreadable_value(&self) -> bool {
+        match self {
+            Self::Storage(error) => is_an_unreadable_value(error),
+            other => matches!(other, Self::InvalidText),
+        }
+    }
+
     /// The rule that a statement broke, if it failed on a constraint.
     pub(crate) fn broken_rule(error: &rusqlite::Error) -> Option<Loss> {
         let error = error

@@ -53,24 +53,25 @@ impl LooseRows<'_> {
                 .any(|it| it.may_change_rows)
                 && (table.changeable_columns(kept)).all(|id| table.keeps(id, LATEST));
             let has_other_keys = self.has_other_keys(table, kept);
-            self.tables.scan_despite_damage(table, audience, |row| {
-                let at = |position| LooseRow {
-                    audience,
-                    position,
-                    table: table.name_at(position).into(),
-                    content: row_content(table, position, row),
-                };
-                let form = if table.since > kept {
-                    EarlierForm::Absent
-                } else if has_other_keys {
-                    EarlierForm::Unknown
-                } else if has_its_values && added.iter().all(|&id| row[id] == defaults[id]) {
-                    EarlierForm::Whole(at(kept))
-                } else {
-                    EarlierForm::Partial(at(kept))
-                };
-                visit(at(position), form)
-            })?;
+            self.tables
+                .scan_despite_damage(table, Some(audience), |row| {
+                    let at = |position| LooseRow {
+                        audience,
+                        position,
+                        table: table.name_at(position).into(),
+                        content: row_content(table, position, row),
+                    };
+                    let form = if table.since > kept {
+                        EarlierForm::Absent
+                    } else if has_other_keys {
+                        EarlierForm::Unknown
+                    } else if has_its_values && added.iter().all(|&id| row[id] == defaults[id]) {
+                        EarlierForm::Whole(at(kept))
+                    } else {
+                        EarlierForm::Partial(at(kept))
+                    };
+                    visit(at(position), form)
+                })?;
         }
         Ok(())
     }

@@ -134,9 +134,31 @@ impl<'a> LooseRows<'a> {
     ) -> Result<()> {
         for table in self.tables_of(audience) {
             let name = table.name_at(position);
-            self.tables.scan_despite_damage(table, audience, |row| {
-                visit(&name, &row_content(table, position, row))
-            })?;
+            self.tables
+                .scan_despite_damage(table, Some(audience), |row| {
+                    visit(&name, &row_content(table, position, row))
+                })?;
+        }
+        Ok(())
+    }
+
+    /// The same for the rows that damage has left with no audience.
+    pub fn copy_strays(
+        &self,
+        position: Position,
+        mut visit: impl FnMut(&str, &str) -> Result<()>,
+    ) -> Result<()> {
+        match self.check_audiences() {
+            Err(error) if error.is_a_stray_row() => {}
+            checked => return checked,
+        }
+        let tables = self.tables.catalog().schema().tables.iter();
+        for table in tables.filter(|it| it.audience.is_some() && it.past.dropped.is_none()) {
+            self.tables
+                .scan_despite_damage(table, None, |row| match table.audience_of(row) {
+                    Some(_) => Ok(()),
+                    None => visit(&table.name_at(position), &row_content(table, position, row)),
+                })?;
         }
         Ok(())
     }

@@ -235,25 +235,26 @@ impl<'a> Tables<'a> {
         Ok(None)
     }
 
-    /// Visits an audience's rows in the order of their keys, for a copy that is no state. Text that damage has
+    /// Visits an audience's rows, or all, in the order of their keys, for a copy that is no state. Text that damage has
     /// left invalid gets replacement characters.
     pub(crate) fn scan_despite_damage(
         &self,
         table: &Table,
-        audience: Audience,
+        audience: Option<Audience>,
         mut visit: impl FnMut(&Row) -> Result<()>,
     ) -> Result<()> {
         let order = Vec::from_iter(table.sort_columns().map(|key| table.key_term(key)));
-        let mut sql = format!(
-            "{} WHERE {}",
-            self.statements(table).select_all,
-            in_audience(table)
-        );
+        let mut sql = self.statements(table).select_all.to_string();
+        if audience.is_some() {
+            sql += &format!(" WHERE {}", in_audience(table));
+        }
         if !order.is_empty() {
             sql += &format!(" ORDER BY {}", order.join(", "));
         }
         let mut select = self.connection.prepare_cached(&sql)?;
-        let mut rows = select.query([audience.to_string()])?;
+        let mut rows = select.query(rusqlite::params_from_iter(
+            audience.map(|it| it.to_string()),
+        ))?;
         while let Some(row) = rows.next()? {
             let mut values = Vec::new();
             for index in 0..row.as_ref().column_count() {

@@ -21,6 +21,8 @@ use crate::Result;
 
 /// The audiences that have yet to come back, each with the position at which it left the view.
 const AWAITED: &str = "held over";
+/// The error of a row that names no audience. It is held with the store's, but may be any circle's, and so is never restored.
+const STRAY: &str = "DatabaseDamaged";
 
 pub(crate) fn awaited(database: &Database) -> Result<BTreeMap<Audience, Position>> {
     Ok(database.get(AWAITED)?.unwrap_or_default())
@@ -62,6 +64,19 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
     set_awaited(database, audience, earlier.max(Some(position)))
 }
 
+/// Copies the rows that damage has left with no audience. Tentative writes must be undone.
+pub(crate) fn keep_strays(database: &Database, position: Position) -> Result<()> {
+    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, error)
+                  VALUES ('store', ?, FALSE, ?, ?, ?)";
+    let (mut insert, at) = (
+        database.connection().prepare(insert)?,
+        position.0.cast_signed(),
+    );
+    let copy =
+        |table: &str, content: &str| Ok(insert.execute((at, table, content, STRAY)).map(drop)?);
+    Ok(database.rows().loose_rows().copy_strays(position, copy)?)
+}
+
 /// Lists the rows that have just been held over, if they hold writes that the log may lack.
 pub(crate) fn list(database: &Database, audience: Audience) -> Result<()> {
     if missing_authors::note_listed(database, audience)? {
@@ -99,20 +114,25 @@ pub(crate) fn clear_list(database: &Database, audience: Audience) -> Result<bool
 /// A reset has rewritten an audience's history from `since` on. The store's is every circle's too.
 pub(crate) fn note_reset(database: &Database, audience: Audience, since: Position) -> Result<()> {
     let sql = "UPDATE circlestore__held_over SET is_voided = TRUE
-               WHERE ?1 IN ('store', audience) AND position >= ?2 AND is_voided <> TRUE";
-    let place = (audience.to_string(), since.0.cast_signed());
+               WHERE (?1 IN ('store', audience) OR error IS ?3) AND position >= ?2 AND is_voided <> TRUE";
+    let place = (audience.to_string(), since.0.cast_signed(), STRAY);
     database.run(sql, place).map(drop)
 }
 
 /// Drops what is no longer a last copy, now that the audience is back. Tentative writes must be undone.
 pub(crate) fn release(database: &Database, audience: Audience) -> Result<()> {
     lost_changes::compare(database, audience, database.progress().data.position)?;
-    let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1
+    let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND error IS NOT ?2
                AND (NOT is_voided OR error NOT NULL AND (table_name, content) IN
                  (SELECT table_name, content FROM circlestore_conflicts WHERE audience = ?1))";
-    database.run(sql, [audience.to_string()])?;
+    database.run(sql, (audience.to_string(), STRAY))?;
     lost_changes::drop_those_back(database, audience)?;
-    set_awaited(database, audience, None)
+    set_awaited(database, audience, None)?;
+    if awaited(database)?.is_empty() {
+        let sql = "DELETE FROM circlestore__held_over WHERE audience = 'store' AND error = ? AND NOT is_voided";
+        database.run(sql, [STRAY])?;
+    }
+    Ok(())
 }
 
 /// Erases what resets have taken from an audience, and returns whether there was anything.
@@ -125,9 +145,8 @@ pub(crate) fn dismiss(database: &Database, audience: Audience) -> Result<bool> {
 /// Erases what is held over of an audience that the device has lost, unless the log may lack it. With the store it
 /// loses all.
 pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
-    let sql =
-        "DELETE FROM circlestore__held_over WHERE ?1 IN ('store', audience) AND is_voided <> 2";
-    database.run(sql, [audience.to_string()])?;
+    let sql = "DELETE FROM circlestore__held_over WHERE (?1 IN ('store', audience) OR error IS ?2) AND is_voided <> 2";
+    database.run(sql, (audience.to_string(), STRAY))?;
     lost_changes::forget_copy(database, audience)?;
     returned_sums::forget(database, audience)?;
     set_awaited(database, audience, None)

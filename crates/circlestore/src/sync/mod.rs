@@ -619,6 +619,9 @@ impl Syncer {
                 return strays::mend(self);
             }
             if let Err(error) = outcome {
+                if matches!(&error, crate::Error::Rows(it) if it.is_an_unreadable_value()) {
+                    return load::rereading::begin_for_damage(self, error);
+                }
                 return self
                     .with_loader(|loader, syncer| loader.follow_failed_commit(syncer, error));
             }

@@ -330,23 +330,44 @@ fn a_reset_of_the_store_does_not_drop_a_row_whose_audience_cannot_be_read() {
     assert_eq!(column(&ben, listed), ["only".into()]);
 }
 
-// Known issue K38.
 #[test]
-#[should_panic(expected = "the device stops")]
 fn a_damaged_text_in_a_store_row_stops_no_sync() {
-    let (mut stage, ben, folder, _) = plot();
-    let ada = stage.ada.clone();
-    ada.migrate("ALTER TABLE patient ADD name TEXT").unwrap();
-    stage.sync(&[&ada, &ben]);
-    damage(&folder, "UPDATE patient SET name = CAST(x'ff' AS TEXT)");
-    run(&ada, "DELETE FROM patient");
-    stage.sync(&[&ada]);
-    assert!(stage.sync_with(&ben, |_, _| {}).is_ok(), "the device stops");
+    sync_over_a_damaged_text("DELETE FROM patient WHERE id <> 'new'", false);
+    sync_over_a_damaged_text("UPDATE patient SET age = 7", false);
 }
 
-// Known issue K26.
+// Known issue K38.
 #[test]
-#[should_panic(expected = "the row is dropped")]
+#[should_panic(expected = "SchemaUnconfirmed")]
+fn a_damaged_text_in_a_store_row_makes_no_migration_lose() {
+    sync_over_a_damaged_text("UPDATE patient SET age = 7", true);
+}
+
+fn sync_over_a_damaged_text(sql: &str, is_a_migration: bool) {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    ada.migrate("ALTER TABLE patient ADD name TEXT; ALTER TABLE patient ADD age")
+        .unwrap();
+    stage.sync(&[&ada, &ben]);
+    damage(&folder, "UPDATE patient SET name = CAST(x'ff' AS TEXT)");
+    run(&ben, "INSERT INTO patient (id) VALUES ('new')");
+    if is_a_migration {
+        ada.migrate(sql).unwrap();
+    } else {
+        run(&ada, sql);
+    }
+    stage.sync(&[&ada]);
+    stage.sync_with(&ben, |_, _| {}).expect(sql);
+    stage.sync(&[&ada]);
+    let rows = "SELECT json_array(id, name, age) FROM patient ORDER BY id";
+    assert_eq!(column(&ben, rows), column(&ada, rows));
+    assert_eq!(
+        column(&ada, "SELECT id FROM patient WHERE id = 'new'").len(),
+        1
+    );
+}
+
+#[test]
 fn a_reset_during_a_reload_does_not_drop_a_row_whose_audience_cannot_be_read() {
     let (mut stage, ben, folder, _) = plot();
     let (ada, mut mallory) = (stage.ada.clone(), Mallory::hired(&mut stage));

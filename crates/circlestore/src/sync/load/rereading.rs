@@ -15,7 +15,7 @@ use super::{
     work::{Load, Place, Step},
 };
 use crate::{
-    Error, Result,
+    Error, Event, Result,
     storage::{Database, FORMER_ROWS_AT, Sql, held_over},
     sync::{
         Syncer,
@@ -27,6 +27,8 @@ use crate::{
 const DOWNLOADED: &str = "store downloaded again";
 /// Where the reference history started when the store was last read again for more of it.
 const TRIED_FOR_HISTORY: &str = "read again for history";
+/// Where the store stood when it was last read again for a damaged value.
+const TRIED_FOR_DAMAGE: &str = "read again for damage";
 /// Stands for the audience in the table of tails. The blocks are apart from the downloads of the store's load plan.
 const BLOCKS: &str = "blocks";
 
@@ -60,6 +62,7 @@ pub(in crate::sync) fn begin(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     let shown = batch.database.rows_position()?;
     if batch.sync_state.rereading.is_none() {
         batch.take_writes_off()?;
+        held_over::keep_strays(batch.database, shown)?;
         held_over::keep(batch.database, Audience::Store, shown)?;
     }
     if shown == Position::START {
@@ -104,6 +107,30 @@ pub(in crate::sync) fn begin_for_history(
     );
     batch.database.put(TRIED_FOR_HISTORY, &start)?;
     begin(batch).map(|()| true)
+}
+
+/// For a fold that has failed with this `error` on a stored value which cannot be read. The log has the value as it was.
+/// If that has been tried at this position, the damage is elsewhere, and the error stands.
+pub(in crate::sync) fn begin_for_damage(syncer: &mut Syncer, error: Error) -> Result<()> {
+    // A founder's first rows are nowhere else until she has published them.
+    if syncer.session.owes_first_rows() {
+        return Err(error);
+    }
+    syncer.recover()?;
+    syncer.transact(|batch| {
+        let (database, at) = (&batch.database, batch.database.rows_position()?);
+        if database.get(TRIED_FOR_DAMAGE)? == Some(at) || database.is_reading_again()? {
+            return Err(error);
+        }
+        tracing::warn!(
+            ?error,
+            "a stored value is damaged, so the store is read again"
+        );
+        database.put(TRIED_FOR_DAMAGE, &at)?;
+        let damage = Error::from(circlestore_rows::Error::Damaged("row of the store"));
+        batch.events.push(Event::Trouble(damage.into()));
+        begin(batch)
+    })
 }
 
 /// Ends it, with or without success. The caller sees to the rows.
