@@ -10,9 +10,10 @@ Status: partly fixed.
 
 **Fix.** The device reports the damage and reads the store again, once for each position. Its outbox stays.
 
-Two cases remain, and no fix was tried for them. A migration that meets such a text loses on that device alone, which then stops as `SchemaUnconfirmed`.
-And a row whose audience is damaged together with another column still stops the device, as in [probe-10](probe-10-damaged-text-stops-the-store.md).
+A migration that met such a text lost on that device alone. It now checks whether the text was there before.
 
-**Test.** `a_damaged_text_in_a_store_row_stops_no_sync`, in `attacks/failed_circles.rs`. The migration's case follows it, as an expected failure.
+One case remains, with no new attempt: a row whose audience is damaged together with another column still stops the device, as in [probe-10](probe-10-damaged-text-stops-the-store.md).
+
+**Test.** `a_damaged_text_in_a_store_row_stops_no_sync`, in `attacks/failed_circles.rs`. The migration's case follows it.
 
 **Cost.** A download of the store and the circles.

@@ -262,7 +262,9 @@ impl Rows {
         is_a_user: IsAUser<'_>,
     ) -> Result<Option<LossDetail>> {
         let before = self.fold.savepoint();
-        let failure = match self.run_migration(schema, steps, rules, is_a_user) {
+        let outcome = self.run_migration(schema, steps, rules, is_a_user);
+        let may_be_damage = matches!(outcome, Err(Error::InvalidText));
+        let failure = match outcome {
             Ok(()) => None,
             Err(Error::Rule(failure))
                 if failure.loss == Loss::TooCostly && !self.in_transaction() =>
@@ -278,6 +280,10 @@ impl Rows {
         };
         if failure.is_some() {
             self.take_migration_back(before)?;
+        }
+        // Such a text is no verdict if it was there before, since no other device has it. Reading every row fails then.
+        if may_be_damage && self.catalog.installed_schema().is_some() {
+            self.recompute_digest(circlestore_protocol::Audience::Store)?;
         }
         Ok(failure)
     }

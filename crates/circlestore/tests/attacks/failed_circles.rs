@@ -336,9 +336,7 @@ fn a_damaged_text_in_a_store_row_stops_no_sync() {
     sync_over_a_damaged_text("UPDATE patient SET age = 7", false);
 }
 
-// Known issue K38.
 #[test]
-#[should_panic(expected = "SchemaUnconfirmed")]
 fn a_damaged_text_in_a_store_row_makes_no_migration_lose() {
     sync_over_a_damaged_text("UPDATE patient SET age = 7", true);
 }
