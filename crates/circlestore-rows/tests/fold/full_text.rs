@@ -469,3 +469,27 @@ fn an_index_over_a_view_has_each_rowids_first_entry_and_all_that_have_none() {
     device.commit();
     assert_eq!(device.read(bodies), ["word b", "word d", "word e"]);
 }
+
+#[test]
+fn a_search_follows_each_alternative_of_a_condition_that_reads_old_or_fails_by_name() {
+    for (when, can_be_followed) in [
+        (
+            "old.state <> 1 AND new.state = 1 OR (old.state <> 2 AND new.state = 2)",
+            true,
+        ),
+        ("old.state = 0 AND new.state BETWEEN 1 AND 2", false),
+    ] {
+        let schema = format!(
+            "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT, state); CREATE VIRTUAL TABLE fts USING fts5(body);
+             CREATE TRIGGER shown AFTER UPDATE ON note WHEN {when} BEGIN
+               INSERT OR REPLACE INTO fts (rowid, body) VALUES (new.id, new.body); END"
+        );
+        let mut device = Device::new(&schema, &[]);
+        device.write("INSERT INTO note VALUES (0, 'fox', 0), (1, 'fox', 0), (2, 'fox', 0); UPDATE note SET state = id");
+        device.commit();
+        match device.rows.query("SELECT * FROM fts('fox')", &[]) {
+            Ok(_) => assert_eq!(found(&mut device, "fox"), ["1", "2"]),
+            Err(error) => assert_eq!((error.name(), can_be_followed), ("CheckFailed", false)),
+        }
+    }
+}

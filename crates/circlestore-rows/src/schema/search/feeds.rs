@@ -422,8 +422,8 @@ fn as_triggered(
         with_new_replaced(SchemaSource::new(&text).whole(), &mut stand_in)
     };
     let (rows, mut condition) = (over_the_row(rows), "1".to_owned());
-    for requirement in surroundings.requirements() {
-        condition += &format!(" AND ({})", over_the_row(requirement));
+    if let Some(when) = surroundings.condition {
+        condition = super::surroundings::without_changes(when, &mut over_the_row);
     }
     for exit in surroundings.exits() {
         condition += &format!(" AND ({}) IS NOT TRUE", over_the_row(exit));

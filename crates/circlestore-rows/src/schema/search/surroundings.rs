@@ -16,23 +16,58 @@ pub(super) struct Surroundings<'a> {
     pub(super) earlier: &'a [Statement<'a>],
 }
 
-/// The conditions that an `AND` joins, or else the whole.
-fn terms_of(condition: Statement<'_>) -> Vec<Statement<'_>> {
+/// The conditions that an `OR` or else an `AND` joins, with that word. `None` if it cannot be split.
+fn operands_of(condition: Statement<'_>) -> Option<(&'static str, Vec<Statement<'_>>)> {
     if condition.is(0, TK_LP)
         && condition.parenthesised().tokens.len() + 2 == condition.tokens.len()
     {
-        return terms_of(condition.parenthesised());
+        return operands_of(condition.parenthesised());
     }
     let has = |kind| condition.outermost(kind).next().is_some();
-    if [TK_OR, TK_BETWEEN, TK_CASE].into_iter().any(has) {
-        return vec![condition];
+    if [TK_BETWEEN, TK_CASE, TK_SELECT].into_iter().any(has) {
+        return None;
     }
-    let (mut start, ends) = (
-        0,
-        condition.outermost(TK_AND).chain([condition.tokens.len()]),
-    );
-    ends.map(|end| condition.slice(std::mem::replace(&mut start, end + 1)..end))
-        .collect()
+    let (kind, word) = [(TK_OR, "OR"), (TK_AND, "AND")]
+        .into_iter()
+        .find(|it| has(it.0))?;
+    let (mut start, ends) = (0, condition.outermost(kind).chain([condition.tokens.len()]));
+    let operands = ends.map(|end| condition.slice(std::mem::replace(&mut start, end + 1)..end));
+    Some((word, operands.collect()))
+}
+
+/// The parts of a condition that cannot be split.
+fn terms_of(condition: Statement<'_>) -> Vec<Statement<'_>> {
+    match operands_of(condition) {
+        Some((_, operands)) => operands.into_iter().flat_map(terms_of).collect(),
+        None => vec![condition],
+    }
+}
+
+/// The condition with each term that reads `old` taken as true, and each other as `spell` gives it.
+pub(super) fn without_changes(
+    condition: Statement,
+    spell: &mut impl FnMut(Statement) -> String,
+) -> String {
+    match operands_of(condition) {
+        Some((word, operands)) => {
+            let operands = operands.into_iter().map(|it| without_changes(it, spell));
+            format!("({})", Vec::from_iter(operands).join(&format!(" {word} ")))
+        }
+        None if qualified_by(condition, "old").next().is_some() => "1".to_owned(),
+        None => format!("({})", spell(condition)),
+    }
+}
+
+/// Whether a term that is about a change may also ask something of the new row alone.
+fn hides_a_requirement(term: Statement) -> bool {
+    let [old, new] = ["old", "new"].map(|it| qualified_by(term, it).count());
+    let is_compound = [TK_AND, TK_OR, TK_CASE]
+        .into_iter()
+        .any(|it| term.find(it).is_some());
+    let has_a_constant = [TK_STRING, TK_INTEGER]
+        .into_iter()
+        .any(|it| term.outermost(it).next().is_some());
+    old > 0 && is_compound && (new > old || new > 0 && has_a_constant)
 }
 
 fn ignores(text: Statement) -> bool {
@@ -94,6 +129,11 @@ impl<'a> Surroundings<'a> {
                 .any(|it| calls(*it, function).next().is_some())
         };
         !uses("changes")
+            && !self
+                .condition
+                .into_iter()
+                .flat_map(terms_of)
+                .any(hides_a_requirement)
             && !uses("total_changes")
             && (self.has_its_rows_number() || !uses("last_insert_rowid"))
             && self
