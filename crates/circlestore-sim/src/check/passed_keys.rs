@@ -27,11 +27,16 @@ struct Departure {
     /// What the row held, unless it has taken another key or a migration has removed it.
     cells: Option<Cells>,
     new_key: Option<Place>,
+    /// Those of its key at that time.
+    row: u64,
+    passed_by: Option<[WriteId; 2]>,
 }
 
 #[derive(Default)]
 struct KeyPast {
     departures: Vec<Departure>,
+    /// Which of its rows has it. The first is 0.
+    row: u64,
     /// Whether readers remember the key beyond the retention.
     is_remembered: bool,
     /// Where its row left, if that is forgotten and is all that they remember.
@@ -123,6 +128,8 @@ impl ModelKeys {
                 position,
                 cells,
                 new_key,
+                row: past.row,
+                passed_by: past.passed_by,
             });
         }
         let arrivals = new
@@ -152,6 +159,10 @@ impl ModelKeys {
                 (None, Some(_), _) => true,
             };
             past.is_remembered |= forgotten.is_some();
+            if is_another {
+                let own = past.departures.iter().find(|it| Some(it.position) == own);
+                past.row = own.map_or(position, |it| it.row);
+            }
             let merges = row.table.starts_with("upsert_") && former_key(place).is_none();
             past.passed_by = match is_another && !merges {
                 true => Some([write.id; 2]),
@@ -219,9 +230,16 @@ impl ModelKeys {
                 .and_then(|it| self.0.get(&(it.0, home, literal(id))));
             let is_seen =
                 |it: &WriteId| part.after.contains(it) || part.terms.additions.seen.contains(it);
-            if past
-                .and_then(|it| it.passed_by)
-                .is_some_and(|it| !it.iter().any(is_seen))
+            let knows = |by: Option<[WriteId; 2]>| by.is_none_or(|it| it.iter().any(is_seen));
+            let has_seen_none = part.after.is_empty() && part.terms.additions.seen.is_empty();
+            let row_meant = |past: &KeyPast| {
+                let hers = past
+                    .departures
+                    .iter()
+                    .rfind(|it| home == audience && knows(it.passed_by));
+                hers.map(|it| it.row).or(has_seen_none.then_some(0))
+            };
+            if past.is_some_and(|it| !knows(it.passed_by) && row_meant(it) != Some(it.row))
                 && state
                     .rows
                     .iter()
