@@ -3,7 +3,7 @@
 //! Conflicts, deleted rows and rejected writes name rows by the keys of their time. A restore, an undo or a retry must not
 //! give them to the rows that have those keys now.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, WriteId};
 
@@ -38,7 +38,8 @@ pub struct ShownWrite {
 /// Tells which primary keys and referenced values no longer name the rows that they named just before one position.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct PassedKeys {
-    keys: BTreeSet<ShortHash>,
+    /// Each with the write that has brought its present row.
+    keys: BTreeMap<ShortHash, WriteId>,
     /// The referenced values of the deleted parents that those keep from coming back.
     barred: BTreeSet<ShortHash>,
     /// Those of the `keys` whose former rows are forgotten, so that nobody could have typed them in as they were.
@@ -84,7 +85,7 @@ impl PassedKeys {
             })?;
             for (key, holder) in holders {
                 if is_another_row(&history, position, key, &holder)? {
-                    passed.keys.insert(key);
+                    passed.keys.insert(key, holder.arrived_by);
                     (passed.uncompared).extend((holder.since == Holder::UNCOMPARED).then_some(key));
                 }
             }
@@ -103,23 +104,33 @@ impl PassedKeys {
                 }
                 // In format 7 the records are all that tells of an undo.
                 if tables.records(audience, position, &(0..1)).next().is_none() {
-                    comparison.compare(position, table, row)?;
+                    comparison.compare((position, WriteId::default()), table, row)?;
                 }
             }
             let deleted = "is_state AND change = 'delete' AND NOT is_undoing";
             for record in tables.records_where(audience, deleted).since(position) {
                 let record = record?;
                 if let Some((table, row)) = tables.row_of_record(&record, LATEST)? {
-                    comparison.compare(record.origin.position, table, &row)?;
+                    comparison.compare(
+                        (record.origin.position, record.origin.write),
+                        table,
+                        &row,
+                    )?;
                 }
             }
         }
         Ok(passed)
     }
 
+    /// For a write that builds on these, and so means the rows that they have brought.
+    pub(super) fn building_on(mut self, earlier: &[WriteId]) -> Self {
+        self.keys.retain(|_, by| !earlier.contains(by));
+        self
+    }
+
     /// It may be true of a key that no row has at present.
     pub(crate) fn contains(&self, key: &Key) -> bool {
-        self.keys.contains(&key.into())
+        self.keys.contains_key(&key.into())
     }
 
     /// Whether a nulled reference must not be set to this value again. Once its parent is forgotten, typing one in is the only
@@ -182,7 +193,12 @@ impl Comparison<'_> {
         Ok(false)
     }
 
-    fn compare(&mut self, left_at: Position, table: &Table, row: &Row) -> Result<()> {
+    fn compare(
+        &mut self,
+        (left_at, left_by): (Position, WriteId),
+        table: &Table,
+        row: &Row,
+    ) -> Result<()> {
         let (tables, catalog) = (self.tables, self.tables.catalog());
         let mut successors = vec![tables.row(table, row)?];
         for referenced in catalog.referenced_keys(table.id) {
@@ -208,7 +224,7 @@ impl Comparison<'_> {
                 if is_the_same && (is_converted || !is_on_record) {
                     self.passed.keys.remove(&key);
                 } else if !is_the_same && !is_on_record {
-                    self.passed.keys.insert(key);
+                    self.passed.keys.entry(key).or_insert(left_by);
                     self.passed.uncompared.remove(&key);
                 }
             }

@@ -111,6 +111,7 @@ pub(super) enum Returning<'a> {
 pub struct ConflictResolver<'a> {
     tables: Tables<'a>,
     undecided: &'a [ShownWrite],
+    builds_on: &'a [WriteId],
 }
 
 impl<'a> ConflictResolver<'a> {
@@ -118,12 +119,18 @@ impl<'a> ConflictResolver<'a> {
         Self {
             tables,
             undecided: &[],
+            builds_on: &[],
         }
     }
 
     /// For a device that shows these undecided writes, in order.
     pub fn over(self, undecided: &'a [ShownWrite]) -> Self {
         Self { undecided, ..self }
+    }
+
+    /// For the restore of a write that means the rows which these writes have brought to their keys.
+    pub fn building_on(self, builds_on: &'a [WriteId]) -> Self {
+        Self { builds_on, ..self }
     }
 
     /// A write that takes away the conflicts of `write`, in one audience or in all that are shown.
@@ -180,11 +187,10 @@ impl<'a> ConflictResolver<'a> {
                 Vec::from_iter(kept.extract_if(.., |it| !it.is_set_aside())),
                 passed.clone(),
             ),
-            // It means the rows of the writes that it builds on, which its device has restored by now.
-            Returning::All if kept.iter().any(Kept::builds_on_a_lost_write) => Default::default(),
             Returning::All => (
                 Vec::new(),
-                passed_keys(tables, position, &audiences, self.undecided)?,
+                passed_keys(tables, position, &audiences, self.undecided)?
+                    .building_on(self.builds_on),
             ),
         };
         carried_over.extend(take_stranded(tables, &mut kept, &passed)?);

@@ -181,12 +181,12 @@ impl Retrier<'_> {
     }
 
     /// A write that makes the changes in `content` again, and no others. With `made_on`, it reaches no row that
-    /// has taken a key after that position, or by one of those undecided writes.
+    /// has taken a key after that position, or by one of those undecided writes, unless it builds on the write that did so.
     pub fn draft(
         &self,
         content: &str,
         terms: &RetryTerms,
-        made_on: Option<(Position, &[ShownWrite])>,
+        made_on: Option<(Position, &[ShownWrite], &[WriteId])>,
     ) -> Result<Draft> {
         if terms.is_derived() {
             return Err(Error::CannotRetry(
@@ -205,8 +205,10 @@ impl Retrier<'_> {
             changes.push(Kept::of_rejected(audience, terms.position, change));
         }
         let audiences = Self::audiences_of(content)?;
-        let passed =
-            made_on.map(|(at, shown)| PassedKeys::since(self.0, at.next(), &audiences, shown));
+        let passed = made_on.map(|(at, shown, earlier)| {
+            PassedKeys::since(self.0, at.next(), &audiences, shown)
+                .map(|it| it.building_on(earlier))
+        });
         let passed = passed.transpose()?.unwrap_or_default();
         let draft = self
             .redo(changes, terms, passed)

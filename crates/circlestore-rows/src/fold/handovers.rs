@@ -46,7 +46,10 @@ impl RowMerge<'_> {
             let (table, stored) = self.fold.tables.row_with(key)?;
             self.permit_delete(table, stored.as_ref())?;
             if stored.is_some()
-                && (self.fold.passed_unseen(&self.seen, self.audience, key)?).is_some()
+                && (self
+                    .fold
+                    .passed_unseen(&self.seen, (self.audience, self.audience), key)?)
+                .is_some()
             {
                 let why = format!("a key of {} has passed to another row", table.name);
                 return Err(Loss::ChangedSinceRead.because(why));

@@ -221,7 +221,10 @@ impl<'a> RowMerge<'a> {
         let mut old = self.fold.tables.row(table, &row)?;
         let is_anothers = old.is_some()
             && !matches!(change, RowChange::Insert { .. })
-            && (self.fold.passed_unseen(&self.seen, self.audience, &key)?).is_some();
+            && (self
+                .fold
+                .passed_unseen(&self.seen, (self.audience, self.audience), &key)?)
+            .is_some();
         old.take_if(|_| is_anothers);
         self.permit_change(table, (change, source), &row, old.as_ref())?;
         self.check_read(table, change, read, old.as_ref())?;

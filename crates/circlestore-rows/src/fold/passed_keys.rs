@@ -17,11 +17,12 @@ use crate::{
 };
 
 impl Fold<'_> {
-    /// Where a key of the audience `home` passed to a row by a write that is not among those `seen`, if it has.
+    /// If a key of the audience `home` names another row than it did for an author who had `seen` these writes: a position
+    /// just before which it named hers. That is the log's start if nothing tells, and no key's row then counts as hers.
     pub(super) fn passed_unseen(
         &self,
         seen: &BTreeSet<WriteId>,
-        home: Audience,
+        (audience, home): (Audience, Audience),
         key: &Key,
     ) -> Result<Option<Position>> {
         let holder = match home {
@@ -33,9 +34,23 @@ impl Fold<'_> {
             return Ok(None);
         };
         // If that row has left, any that is shown under the key is an undecided write's.
-        let is_own = self.position == LATEST
-            && KeyHistory::new(self.tables, home).has_left(key.into(), &holder)?;
-        Ok((!is_own).then_some(holder.passed_at))
+        let history = KeyHistory::new(self.tables, home);
+        if self.position == LATEST && history.has_left(key.into(), &holder)? {
+            return Ok(None);
+        }
+        // A circle may be folded after the store has forgotten its records, so it must do without those.
+        let departure = match home == audience {
+            true => history.departure_seen(key.into(), seen)?,
+            false => None,
+        };
+        Ok(match departure {
+            Some(hers) => (hers.since != holder.since).then_some(hers.at),
+            // She had seen no key pass, and so means its first row.
+            None if seen.is_empty() => {
+                (holder.since > Position::START).then_some(Position::START.next())
+            }
+            None => Some(Position::START),
+        })
     }
 
     /// The earliest such position, among all the rows and parents that a part names.
@@ -52,12 +67,12 @@ impl Fold<'_> {
             if !matches!(change, RowChange::Insert { .. }) {
                 positions.extend(self.passed_unseen(
                     &seen,
-                    audience,
+                    (audience, audience),
                     &Key::primary(table, &row),
                 )?);
             }
             for (home, parent) in parents_named((table, row), change, (audience, self.position)) {
-                positions.extend(self.passed_unseen(&seen, home, &parent)?);
+                positions.extend(self.passed_unseen(&seen, (audience, home), &parent)?);
             }
         }
         Ok(positions.into_iter().min())

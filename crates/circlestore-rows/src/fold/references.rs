@@ -197,9 +197,11 @@ impl RowMerge<'_> {
         let is_new = (linked.rows.iter()).any(|key| self.rows[key].changes_any(columns));
         Ok(is_new
             && !self.gives_birth_to(&link.1)
-            && (self
-                .fold
-                .passed_unseen(&self.seen, linked.parent_audience, &link.1)?)
+            && (self.fold.passed_unseen(
+                &self.seen,
+                (self.audience, linked.parent_audience),
+                &link.1,
+            )?)
             .is_some())
     }
 

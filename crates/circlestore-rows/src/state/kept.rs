@@ -141,10 +141,6 @@ impl Kept {
         self.error == "ParentDeleted"
     }
 
-    pub(crate) fn builds_on_a_lost_write(&self) -> bool {
-        self.error == Loss::DependsOnLostWrite.name()
-    }
-
     /// Whether it is a row that a delete or a migration has taken out of its table. Any other holds
     /// only what some writer claimed.
     pub(crate) fn is_a_former_row(&self) -> bool {

@@ -417,3 +417,21 @@ fn a_column_cannot_give_up_its_name_to_a_circles_inside_a_view() {
         );
     }
 }
+
+// Known issue stars-1.
+#[test]
+#[should_panic(expected = "another value has its place")]
+fn a_drop_gives_no_place_in_a_circle_tables_star_to_another_value() {
+    let mut device = Device::new(
+        "CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id, title, secret, PRIMARY KEY (circle, id))",
+        &[A],
+    );
+    device.write("INSERT INTO note VALUES ($A, 1, 'title', 'secret')");
+    _ = device.try_migrate("ALTER TABLE note DROP title");
+    let row = device.read("SELECT * FROM note").remove(0);
+    assert_ne!(
+        row.split('|').nth(2),
+        Some("secret"),
+        "another value has its place"
+    );
+}

@@ -424,6 +424,88 @@ fn a_late_edit_misses_a_row_that_has_taken_a_key_which_a_migration_respells() {
     assert_eq!(device.conflicts().len(), 1);
 }
 
+const INSULIN: &str = "INSERT INTO drip SELECT 'insulin', number FROM bed WHERE patient = 'Rosa'";
+
+#[test]
+fn a_late_write_and_its_restore_reach_just_the_row_that_was_meant_after_any_number_of_swaps() {
+    for (seen, missed, later) in (0..30).map(|it| (it % 3, it / 3 % 5, it / 15)) {
+        let mut device = ward();
+        let swap = |device: &mut Device, times| (0..times).for_each(|_| drop(device.write(SWAP)));
+        swap(&mut device, seen);
+        let late = device.make(INSULIN);
+        let delete = device.make("DELETE FROM bed WHERE patient = 'Omar'");
+        swap(&mut device, missed);
+        assert_eq!(device.loss(&late).is_none(), missed % 2 == 0);
+        swap(&mut device, later);
+        if missed % 2 == 1 {
+            let again = device.rows.resolver().draft_restoration(late.id, None);
+            assert_eq!(again.is_ok(), later == 1, "{seen}, {missed}, {later}");
+        }
+        device.fold(&delete);
+        let omars = device.read("SELECT 1 FROM bed WHERE patient = 'Omar'");
+        assert_eq!(omars.len(), (missed + later) % 2);
+    }
+}
+
+#[test]
+fn a_restore_does_not_reach_a_row_that_had_the_key_between_two_missed_passings() {
+    let mut device = ward();
+    let late = device.make(INSULIN);
+    device.write(SWAP);
+    device.write("UPDATE bed SET number = 3 WHERE number = 1");
+    device.write("INSERT INTO bed VALUES (1, 'Ivy')");
+    assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
+    device.write(DISCHARGE);
+    device.write("UPDATE bed SET number = 1 WHERE number = 3");
+    assert!(
+        device
+            .rows
+            .resolver()
+            .draft_restoration(late.id, None)
+            .is_err()
+    );
+}
+
+#[test]
+fn the_restore_of_a_write_that_builds_on_another_reaches_no_row_that_a_third_has_brought() {
+    let mut device = ward();
+    let lamp = "INSERT INTO lamp VALUES ('lamp', NULL)";
+    let (earlier, mut late) = (device.make(lamp), device.make(INSULIN));
+    late.parts[0].1.as_mut().unwrap().after = vec![earlier.id];
+    device.write(lamp);
+    device.fold(&earlier);
+    assert_eq!(device.loss(&late), Some(Loss::DependsOnLostWrite));
+    let swap = device.write(SWAP);
+    for (builds_on, is_hers) in [([earlier.id], false), ([swap.id], true)] {
+        let resolver = device.rows.resolver().building_on(&builds_on);
+        assert_eq!(resolver.draft_restoration(late.id, None).is_ok(), is_hers);
+    }
+}
+
+// Known issue passed-3.
+#[test]
+#[should_panic(expected = "it counts as another row")]
+fn a_late_write_reaches_a_row_that_is_back_by_way_of_two_other_keys() {
+    let mut device = ward();
+    let late = device.make(INSULIN);
+    for number in [5, 6, 1] {
+        device.write(&format!(
+            "UPDATE bed SET number = {number} WHERE patient = 'Rosa'"
+        ));
+    }
+    assert_eq!(device.loss(&late), None, "it counts as another row");
+}
+
+// Known issue passed-4.
+#[test]
+#[should_panic(expected = "it reaches the new row")]
+fn a_late_child_misses_a_row_that_one_write_has_inserted_in_its_parents_place() {
+    let mut device = ward();
+    let late = device.make(INSULIN);
+    device.write(&format!("{DISCHARGE}; INSERT INTO bed VALUES (1, 'Ruth')"));
+    assert!(device.loss(&late).is_some(), "it reaches the new row");
+}
+
 // Known issue K28.
 #[test]
 #[should_panic(expected = "the store's rows are not counted")]

@@ -54,6 +54,7 @@ impl Device {
                 .rows()
                 .resolver()
                 .over(&shown_writes(database)?)
+                .building_on(&retrying::writes_built_on(database, write)?)
                 .draft_restoration(write, audience)?;
             let id = self.next_id(database);
             transaction::queue_draft(database, self.id(), id, draft)?;

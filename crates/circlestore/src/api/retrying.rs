@@ -46,10 +46,15 @@ impl Device {
             }
 
             terms.follow_retries(|id| retries::latest_retry(database, id))?;
-            // One that builds on others means their rows, which have come to their keys since it was made.
-            let means_older_rows = record.builds_on.is_empty() && record.made_at > Position::START;
-            let shown = rebase::shown_writes(database)?;
-            let made_on = means_older_rows.then_some((record.made_at, &shown[..]));
+            let (shown, earlier) = (
+                rebase::shown_writes(database)?,
+                writes_built_on(database, rejected)?,
+            );
+            let made_on = (record.made_at > Position::START).then_some((
+                record.made_at,
+                &shown[..],
+                &earlier[..],
+            ));
             let draft = database
                 .rows()
                 .retrier()
@@ -119,6 +124,18 @@ fn require_no_copy(
         return Err(CannotRetry(why).into());
     }
     Ok(())
+}
+
+/// The writes that a rejected or lost one builds on, and those that have made them again.
+pub(super) fn writes_built_on(database: &Database, write: WriteId) -> Result<Vec<WriteId>> {
+    let mut writes = Vec::new();
+    for earlier in retries::rejected_write(database, write)?
+        .into_iter()
+        .flat_map(|it| it.builds_on)
+    {
+        writes.extend([earlier, retries::latest_retry(database, earlier)?]);
+    }
+    Ok(writes)
 }
 
 /// Without the write that inserted a row, an edit of it could land on another's row with the same key.

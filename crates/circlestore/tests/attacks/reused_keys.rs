@@ -308,3 +308,24 @@ fn an_undo_sets_no_reference_on_a_row_that_a_move_has_brought_under_that_key() {
     assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
     assert_eq!(it.read("SELECT body FROM note WHERE patient NOT NULL"), "");
 }
+
+#[test]
+fn the_retry_of_a_write_that_builds_on_another_reaches_no_row_that_has_taken_its_key() {
+    for is_passed in [false, true] {
+        let mut it = ward("");
+        let chart = format!("INSERT INTO chart VALUES ('{}', 'c', NULL)", it.team);
+        let earlier = write(&it.ben, &chart);
+        let late = write(&it.ben, &format!("UPDATE chart SET bed = 2; {NOTE}"));
+        let ben = [it.ben.user().unwrap()];
+        it.ada.remove_members(it.team, &ben).unwrap();
+        it.sync();
+        if is_passed {
+            write(&it.ada, DISCHARGE);
+            write(&it.ada, ZED);
+        }
+        it.ada.add_members(it.team, &ben, false).unwrap();
+        it.sync();
+        it.ben.retry(earlier).unwrap();
+        assert_eq!(it.ben.retry(late).is_err(), is_passed);
+    }
+}

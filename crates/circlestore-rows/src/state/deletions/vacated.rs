@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, Position, WriteId};
 
 use super::{Filing, Kind, Record, table_for};
 use crate::{
@@ -30,6 +30,8 @@ use crate::{
 
 /// With how many of a key's former rows a new one is compared.
 const COMPARED: usize = 8;
+/// Through how many of its departures a late write is traced back.
+const TRACED: usize = 64;
 
 /// One row's leaving one key.
 #[derive(Debug, Clone, Copy)]
@@ -39,6 +41,8 @@ pub(crate) struct Vacated {
     pub(crate) since: Position,
     /// The row's values, or its new primary key.
     trace: ShortHash,
+    /// The holder's two writes, or zeros if the key had never passed.
+    came_by: [WriteId; 2],
     /// `None` if the key is the row's own UUID.
     source: Option<KeySource>,
 }
@@ -47,19 +51,28 @@ impl Vacated {
     /// They sort by key, and then by position.
     fn encode(&self, key: ShortHash) -> Vec<u8> {
         let [at, since] = [self.at, self.since].map(|it| it.0.to_be_bytes());
-        let mut bytes = [key.0, at, since, self.trace.0].concat();
+        let mut bytes = [
+            key.0,
+            at,
+            since,
+            self.trace.0,
+            self.came_by[0].0,
+            self.came_by[1].0,
+        ]
+        .concat();
         bytes.extend(self.source.into_iter().flat_map(|it| it.0));
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Option<(ShortHash, Self)> {
-        let (&[key, at, since, trace], source) = bytes.as_chunks() else {
+        let (&[key, at, since, trace, passed_by, arrived_by], source) = bytes.as_chunks() else {
             return None;
         };
         let vacated = Self {
             at: Position(u64::from_be_bytes(at)),
             since: Position(u64::from_be_bytes(since)),
             trace: ShortHash(trace),
+            came_by: [passed_by, arrived_by].map(WriteId),
             source: source.try_into().ok().map(KeySource),
         };
         Some((ShortHash(key), vacated))
@@ -313,6 +326,19 @@ impl<'a> KeyHistory<'a> {
         Ok(self.unfiled(key).rev().chain(filed).collect())
     }
 
+    /// When the row left that an author saw under the key, by the writes that she had `seen`. `None` if no record tells.
+    pub(crate) fn departure_seen(
+        &self,
+        key: ShortHash,
+        seen: &BTreeSet<WriteId>,
+    ) -> Result<Option<Vacated>> {
+        let is_hers = |it: &Vacated| {
+            it.came_by == [WriteId::default(); 2] || it.came_by.iter().any(|it| seen.contains(it))
+        };
+        let latest = self.filed(key, Position::START, &format!("DESC LIMIT {TRACED}"))?;
+        Ok(latest.into_iter().find(is_hers))
+    }
+
     /// Whether the row that last came to the key is known to have left it.
     pub(crate) fn has_left(&self, key: ShortHash, holder: &Holder) -> Result<bool> {
         Ok((self.first_vacated(key, holder.arrived_at.next())?).is_some())
@@ -333,12 +359,14 @@ impl<'a> KeyHistory<'a> {
     pub(crate) fn follow(&mut self, origin: Origin, moves: &KeyMoves) -> Result<()> {
         let (at, mut vacated) = (origin.position, Vec::with_capacity(moves.left.len()));
         for &(key, trace, source) in &moves.left {
-            let since = self.holder(key)?.unwrap_or_default().since;
+            let holder = self.holder(key)?.unwrap_or_default();
+            let came_by = (holder.has_passed()).then_some([holder.passed_by, holder.arrived_by]);
             vacated.push((
                 key,
                 Vacated {
                     at,
-                    since,
+                    since: holder.since,
+                    came_by: came_by.unwrap_or_default(),
                     trace,
                     source,
                 },
