@@ -55,6 +55,29 @@ async fn the_embedded_engine_keeps_the_contract() {
 }
 
 #[tokio::test]
+async fn simultaneous_puts_of_one_chunk_leave_no_bytes_once_it_is_dropped() {
+    use circlestore_protocol::{Chunk, DeviceId, StoreId};
+    use circlestore_relay::engine::{Chunks, Upload};
+
+    let (folder, bytes) = (tempdir().unwrap(), bytes::Bytes::from("part of a photo"));
+    let (engine, store) = (Embedded::open(folder.path()).unwrap(), StoreId([1; 16]));
+    let upload = Upload {
+        publisher: DeviceId([7; 8]),
+        chunk: Chunk::of(&bytes),
+        at_ms: 1,
+        held_for: 1,
+    };
+    let puts = (0..8).map(|_| engine.put_chunk(store, upload, bytes.clone()));
+    futures_util::future::try_join_all(puts).await.unwrap();
+    engine.drop_chunks(store, &[upload]).await.unwrap();
+    let file = rusqlite::Connection::open(folder.path().join("chunk_store.sqlite")).unwrap();
+    assert_eq!(
+        file.query_one("SELECT count(*) FROM chunks", [], |row| row.get(0)),
+        Ok(0)
+    );
+}
+
+#[tokio::test]
 async fn a_store_moves_between_engines_in_steps_and_its_devices_carry_on() {
     let (mut world, bob, cy, circle) = World::with_circle(Limits {
         snapshot_bytes: 1,

@@ -120,6 +120,28 @@ impl Embedded {
         .await
     }
 
+    /// The id of a chunk's row, if it has one and that is damaged. A row that another put adds meanwhile is sound, and
+    /// nothing would ever delete its bytes if it were replaced.
+    async fn damaged_row(
+        &self,
+        store: StoreId,
+        publisher: DeviceId,
+        hash: Hash,
+    ) -> Result<Option<i64>, EngineError> {
+        let row = self.look(move |connection| {
+            let mut query = connection.prepare_cached(
+                "SELECT id FROM uploads WHERE store = ? AND publisher = ? AND hash = ?",
+            )?;
+            query
+                .query_one(params![store.0, publisher.0, hash.0], |row| row.get(0))
+                .optional()
+        });
+        Ok(match row.await? {
+            Some(id) if self.sound_chunk(store, publisher, hash).await?.is_none() => Some(id),
+            _ => None,
+        })
+    }
+
     /// Deletes all that a store has beside its log.
     pub(in crate::engine) async fn forget_all_but_the_log(
         &self,
@@ -174,10 +196,7 @@ impl Chunks for Embedded {
             at_ms,
             held_for,
         } = upload;
-        let is_sound_here = self
-            .sound_chunk(store, publisher, chunk.hash)
-            .await?
-            .is_some();
+        let damaged = self.damaged_row(store, publisher, chunk.hash).await?;
         self.change(move |connection| {
             // Replacing a damaged row would have SQLite free its pages by pointers that cannot be trusted. So new bytes always
             // get a new row, and a damaged one is left where it is.
@@ -185,8 +204,8 @@ impl Chunks for Embedded {
             let next: i64 = connection.query_one(next, [], |row| row.get(0))?;
             let id: i64 = connection.query_one(
                 "INSERT INTO uploads VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT (store, publisher, hash) DO UPDATE
-                 SET id = iif(?, id, excluded.id), at_ms = excluded.at_ms, held_for = max(held_for, excluded.held_for) RETURNING id",
-                params![next, store.0, publisher.0, chunk.hash.0, chunk.bytes, at_ms as i64, held_for as i64, is_sound_here],
+                 SET id = iif(id IS ?, excluded.id, id), at_ms = excluded.at_ms, held_for = max(held_for, excluded.held_for) RETURNING id",
+                params![next, store.0, publisher.0, chunk.hash.0, chunk.bytes, at_ms as i64, held_for as i64, damaged],
                 |row| row.get(0),
             )?;
             if id == next {
