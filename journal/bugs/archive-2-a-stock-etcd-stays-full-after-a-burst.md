@@ -1,6 +1,6 @@
 # archive-2: a stock etcd stays full after a burst
 
-Status: open.
+Status: fixed.
 
 **Found by** writing a test for the recovery from etcd's quota.
 
@@ -8,8 +8,9 @@ Status: open.
 
 **Cause.** A relay shrinks etcd only once that reports few bytes in use. The figure stayed the same, probably because only further commits renew it.
 
-**Fix.** None was tried. The relay should also shrink the files when the tail is empty.
+**Fix.** While etcd's alarm is raised, its figures decide nothing. A relay shrinks every member and lifts the alarm whenever the archive answers.
+Waiting for an empty tail was weighed, but one store that cannot be archived would then stop all the others.
 
-**Test.** `open-bugs/archive/archive-2-…`, an expected failure. It needs `etcd` on the path.
+**Test.** `deploy/stock-servers/test_etcd_recovers_from_its_quota.py`, which fails without the fix.
 
-**Cost.** Writes stay pending.
+**Cost.** An etcd that is really full is defragmented in vain, which holds up its readers. Each relay spends at most a tenth of the time on that.

@@ -320,8 +320,7 @@ impl Etcd {
     /// Shrinks the members' files, one at a time, and lifts their alarms for space.
     pub async fn reclaim_space(&self) -> Result<(), Fault> {
         for member in self.members.nodes() {
-            let is_sparse = |it: StatusResponse| it.raft_used_db_size() < it.db_size() / 8 * 7;
-            if member.clients().status().await.is_some_and(is_sparse) {
+            if member.clients().status().await.is_some() {
                 member.clients().maintenance.clone().defragment().await?;
             }
         }

@@ -53,14 +53,14 @@ impl Archive {
                 upload.at_ms as i64,
                 upload.held_for as i64,
             );
-            node.query(
+            node.upload(
                 PUT,
                 &[
                     &store, &publisher, &hash, &length, &at_ms, &held_for, &bytes,
                 ],
+                bytes.len(),
             )
             .await
-            .map(drop)
         };
         self.edit(store, change).await
     }

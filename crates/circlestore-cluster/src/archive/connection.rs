@@ -20,6 +20,9 @@ const CONNECTIONS: usize = 12;
 /// They are statements, since a pooler such as PgBouncer refuses them as options of the connection.
 const SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s'; SET enable_seqscan = off;
     SET enable_bitmapscan = off; SET client_min_messages = warning; SET synchronous_commit = on";
+/// As in [`SETTINGS`].
+const IDLE_SECONDS: usize = 5;
+const SLOWEST_BYTES_A_SECOND: usize = 100_000;
 /// A host's name can move to another node, which only a new connection finds.
 const LIFETIME: Duration = Duration::from_secs(300);
 
@@ -151,6 +154,25 @@ impl ArchiveConnection {
             .client()
             .query(&self.client().prepare_cached(sql).await?, parameters)
             .await?)
+    }
+
+    /// As [`Self::query`], in a transaction, for parameters of about so many bytes. PostgreSQL counts a transaction as
+    /// idle until the whole statement has arrived, so a large one is given the time that a slow link needs.
+    pub async fn upload(
+        &self,
+        sql: &str,
+        parameters: &[&(dyn ToSql + Sync)],
+        bytes: usize,
+    ) -> Result<(), Fault> {
+        let travel = bytes / SLOWEST_BYTES_A_SECOND;
+        if travel < IDLE_SECONDS / 2 {
+            return self.query(sql, parameters).await.map(drop);
+        }
+        let allow =
+            |seconds| format!("SET LOCAL idle_in_transaction_session_timeout = '{seconds}s'");
+        self.script(&allow(IDLE_SECONDS + travel)).await?;
+        self.query(sql, parameters).await?;
+        self.script(&allow(IDLE_SECONDS)).await
     }
 
     pub async fn one(&self, sql: &str, parameters: &[&(dyn ToSql + Sync)]) -> Result<Row, Fault> {

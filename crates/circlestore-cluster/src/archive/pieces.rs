@@ -29,8 +29,12 @@ impl Whole {
     ) -> Result<(), Fault> {
         self.clear(node, store).await?;
         for (number, piece) in pieces(bytes) {
-            node.query(ADD, &[&&store.0[..], &self.name(), &number, &piece])
-                .await?;
+            node.upload(
+                ADD,
+                &[&&store.0[..], &self.name(), &number, &piece],
+                piece.len(),
+            )
+            .await?;
         }
         Ok(())
     }

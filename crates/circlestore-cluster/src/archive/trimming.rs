@@ -12,7 +12,7 @@ use circlestore_relay::{
 
 use super::{
     Archive, ArchiveConnection, AtLeast, BULK_PACE, Edition, bytes_in, index_rows, number,
-    pieces::Whole,
+    pieces::Whole, writing::bytes_of_rows,
 };
 use crate::fault::Fault;
 
@@ -69,7 +69,8 @@ impl Archive {
                 .await?
                 .is_empty();
             if was_known {
-                node.query(RAISE, &[&&store.0[..], &trim_points]).await?;
+                node.upload(RAISE, &[&&store.0[..], &trim_points], trim_points.len())
+                    .await?;
                 if let Some(anchor) = anchor {
                     Whole::Anchor.replace(&node, store, anchor).await?;
                 }
@@ -105,8 +106,12 @@ impl Archive {
             .map(|(device, number)| (device, number - RECEIPTS as i64))
             .unzip();
         let change = |node: ArchiveConnection| async move {
-            node.query(FILE, &[&&store.0[..], devices, keys, positions, encoded])
-                .await?;
+            node.upload(
+                FILE,
+                &[&&store.0[..], devices, keys, positions, encoded],
+                bytes_of_rows(encoded),
+            )
+            .await?;
             node.query(FORGET, &[&&store.0[..], forgetful, through])
                 .await
                 .map(drop)

@@ -27,6 +27,7 @@ const END_CODES: &str = "DELETE FROM wraps WHERE store = $1 AND recipient = ANY(
 const SNAPSHOT: &str = "INSERT INTO snapshots VALUES ($1, $2) ON CONFLICT (store)
     DO UPDATE SET position = $2 WHERE snapshots.position < $2 RETURNING 1";
 const LATE_SNAPSHOT: &str = "DELETE FROM snapshots WHERE store = $1 AND position > $2 RETURNING 1";
+const KEY_BYTES: usize = 48;
 
 /// Some consecutive records of one store.
 type Addition<'a> = (StoreId, &'a [Arc<FullRecord>]);
@@ -178,12 +179,25 @@ async fn insert_records(node: &ArchiveConnection, additions: &[Addition<'_>]) ->
         );
     }
     let (stores, positions, wrap_bytes, records) = records;
-    node.query(RECORDS, &[&stores, &positions, &wrap_bytes, &records])
-        .await?;
+    let bytes = bytes_of_rows(&records);
+    node.upload(
+        RECORDS,
+        &[&stores, &positions, &wrap_bytes, &records],
+        bytes,
+    )
+    .await?;
     let (stores, (names, positions)) = streams;
-    node.query(STREAMS, &[&stores, &names, &positions])
-        .await
-        .map(drop)
+    node.upload(
+        STREAMS,
+        &[&stores, &names, &positions],
+        bytes_of_rows(&names),
+    )
+    .await
+}
+
+/// About how much is sent for rows that each have one of these values, and a key.
+pub(super) fn bytes_of_rows(values: &[Vec<u8>]) -> usize {
+    values.iter().map(|it| it.len() + KEY_BYTES).sum()
 }
 
 async fn insert_wraps(
@@ -204,8 +218,12 @@ async fn insert_wraps(
         }
     }
     if !wraps.is_empty() {
-        node.query(WRAPS, &[&store, &positions, &ordinals, &recipients, &wraps])
-            .await?;
+        node.upload(
+            WRAPS,
+            &[&store, &positions, &ordinals, &recipients, &wraps],
+            bytes_of_rows(&wraps),
+        )
+        .await?;
     }
     if !ended.is_empty() {
         node.query(END_CODES, &[&store, &ended]).await?;

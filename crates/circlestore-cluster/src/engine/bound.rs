@@ -16,7 +16,7 @@ const MARK: &str = "/circlestore/full";
 /// Without the mark each relay still keeps the limit, so no survey waits long for it.
 const MARK_WITHIN: Duration = Duration::from_secs(1);
 /// The members that `circlestore-node` runs lift their own alarm sooner than this.
-const RECLAIM_EVERY: Duration = Duration::from_secs(10);
+pub(super) const RECLAIM_EVERY: Duration = Duration::from_secs(10);
 const RECLAIM_WITHIN: Duration = Duration::from_secs(120);
 
 impl OpenLogs {
@@ -47,11 +47,15 @@ impl OpenLogs {
     }
 
     /// A stock etcd that has reached its quota stays so, however much has been deleted since.
-    pub(super) async fn reclaim_space_if_due(&self, survey: &Survey, tried_at: &mut Instant) {
-        let limit = limit_under(self.tail_limit, survey.quota);
-        if !survey.is_out_of_space || survey.bytes_in_use >= Some(limit - limit / 8) {
-            *tried_at = Instant::now();
-        } else if tried_at.elapsed() >= RECLAIM_EVERY {
+    ///
+    /// Its figure of the bytes in use is no guide then, since only commits renew that, and it takes none. So it is
+    /// shrunk whenever the tail may have been archived. That holds up its readers, and so takes a tenth of the time at most.
+    pub(super) async fn reclaim_space_if_due(&self, survey: &Survey, due_at: &mut Instant) {
+        let (limit, began) = (limit_under(self.tail_limit, survey.quota), Instant::now());
+        let may_have_room = survey.bytes_in_use < Some(limit - limit / 8) || !self.lacks_archive();
+        if !survey.is_out_of_space || !may_have_room {
+            *due_at = began + RECLAIM_EVERY;
+        } else if began >= *due_at {
             match timeout(RECLAIM_WITHIN, self.etcd.reclaim_space()).await {
                 Ok(Ok(())) => tracing::warn!(
                     "lifted etcd's alarm for space; set --etcd-limit-bytes to half of its quota"
@@ -60,7 +64,7 @@ impl OpenLogs {
                     tracing::warn!(?failure, "etcd has reached its quota, and cannot be shrunk")
                 }
             }
-            *tried_at = Instant::now();
+            *due_at = Instant::now() + RECLAIM_EVERY.max(began.elapsed() * 9);
         }
     }
 

@@ -256,14 +256,14 @@ impl OpenLogs {
     }
 
     async fn survey_etcd(&self) {
-        let mut had_space_at = Instant::now();
+        let mut reclaim_at = Instant::now() + bound::RECLAIM_EVERY;
         loop {
             let survey = self.etcd.survey().await;
             self.metrics.etcd_members.set(survey.answering as i64);
             if let Some(bytes) = survey.bytes_in_use {
                 self.weigh(bytes, &survey).await;
             }
-            self.reclaim_space_if_due(&survey, &mut had_space_at).await;
+            self.reclaim_space_if_due(&survey, &mut reclaim_at).await;
             sleep(SURVEY_EVERY).await;
         }
     }

@@ -23,6 +23,7 @@ use crate::{
 use TransferError::{Damaged, Destination, Diverged, LostChunk, Source};
 
 const BATCH_BYTES: usize = 1 << 20;
+const CONFLICTS_IN_A_ROW: usize = 8;
 
 /// Why a store was not copied whole. An earlier complete copy is as usable as it was, and another try
 /// carries on from where this one ended.
@@ -64,6 +65,12 @@ pub enum TransferError {
     LostChunk(StoreId, Position),
 }
 
+impl TransferError {
+    fn is_a_conflict(&self) -> bool {
+        matches!(self, Destination(EngineError::Conflict))
+    }
+}
+
 /// Copies all that an engine holds of a store, checking every record and chunk, and returns where
 /// the copy ends.
 ///
@@ -94,35 +101,62 @@ pub async fn restore(
 /// Stops a store as [`restore`] does, because its engine may have lost the end of its log. No relay
 /// may be running.
 pub async fn mark_as_restored(store: StoreId, engine: &dyn Engine) -> Result<(), TransferError> {
-    let (mut trim_points, state) = read_state(store, engine).await?;
-    trim_points.halts.stop(&state);
-    engine
-        .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
-        .await
-        .map_err(Destination)
+    let mark = || async {
+        let (mut trim_points, state) = read_state(store, engine).await?;
+        trim_points.halts.stop(&state);
+        engine
+            .raise_trim_points(store, trim_points.version, trim_points.encode(), None)
+            .await
+            .map_err(Destination)
+    };
+    redo_on_conflict(mark, TransferError::is_a_conflict).await
 }
 
 /// Says that nothing more will be copied from a store's original, so that its relays trim it though it has not grown.
 pub async fn end_copying(store: StoreId, engine: &dyn Engine) -> Result<(), EngineError> {
-    loop {
-        let present = TrimPoints::read(engine, store, 0)
-            .await?
-            .unwrap_or_default();
-        let Some(mark) = present.copy_mark() else {
-            return Ok(());
-        };
-        let ended = present.with_copy_mark(CopyMark {
+    let end = |present: TrimPoints| {
+        let mark = present.copy_mark()?;
+        Some(present.with_copy_mark(CopyMark {
             through: Position::START,
             ..mark
-        });
-        match engine
-            .raise_trim_points(store, ended.version, ended.encode(), None)
-            .await
-        {
-            Err(EngineError::Conflict) => {}
+        }))
+    };
+    change_trim_points(store, engine, end).await
+}
+
+/// Stores what `change` makes of the trim points, unless it returns nothing.
+async fn change_trim_points(
+    store: StoreId,
+    engine: &dyn Engine,
+    change: impl Fn(TrimPoints) -> Option<TrimPoints>,
+) -> Result<(), EngineError> {
+    let swap = || async {
+        let present = TrimPoints::read(engine, store, 0).await?;
+        match change(present.unwrap_or_default()) {
+            Some(it) => {
+                engine
+                    .raise_trim_points(store, it.version, it.encode(), None)
+                    .await
+            }
+            None => Ok(()),
+        }
+    };
+    redo_on_conflict(swap, |it| matches!(it, EngineError::Conflict)).await
+}
+
+/// Repeats a step that reads the trim points and changes them. It can conflict though nobody else is at work: in a
+/// cluster, the last change of a command that was killed may show only once it has been conflicted with.
+async fn redo_on_conflict<T, E, F: Future<Output = Result<T, E>>>(
+    step: impl Fn() -> F,
+    is_a_conflict: fn(&E) -> bool,
+) -> Result<T, E> {
+    for _ in 1..CONFLICTS_IN_A_ROW {
+        match step().await {
+            Err(error) if is_a_conflict(&error) => {}
             outcome => return outcome,
         }
     }
+    step().await
 }
 
 /// Gives a store the chunks, later records and halts that it has lost, and that a copy of it has. It keeps its own trim
@@ -153,16 +187,12 @@ pub(crate) async fn add_halts(
     halts: &Halts,
     engine: &dyn Engine,
 ) -> Result<(), EngineError> {
-    let mut present = TrimPoints::read(engine, store, 0)
-        .await?
-        .unwrap_or_default();
-    if present.halts.includes(halts) {
-        return Ok(());
-    }
-    present.halts.merge(halts);
-    engine
-        .raise_trim_points(store, present.version, present.encode(), None)
-        .await
+    let add = |mut present: TrimPoints| {
+        let is_news = !present.halts.includes(halts);
+        present.halts.merge(halts);
+        is_news.then_some(present)
+    };
+    change_trim_points(store, engine, add).await
 }
 
 pub(crate) async fn read_state(
@@ -206,7 +236,9 @@ async fn copy(
         let anchor = source.anchor(store).await.map_err(Source)?;
         let snapshot = source.snapshot(store).await.map_err(Source)?;
         let end = source.head(store).await.map_err(Source)?;
-        let (tip, was_complete, present) = transfer.begin(&trim_points, end).await?;
+        let begin = || transfer.begin(&trim_points, end);
+        let (tip, was_complete, present) =
+            redo_on_conflict(begin, TransferError::is_a_conflict).await?;
         // Chunks go first, so that a copy which is cut short has no record without those that it names.
         transfer.chunks().await?;
         transfer.log(tip, end, was_complete).await?;

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After an outage of PostgreSQL, a backlog of 5 MB is never archived over a link of 500 kB/s.
+"""After an outage of PostgreSQL, a backlog of 5 MB is archived over a link of 500 kB/s.
 
 --control: a fast link.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""`move` is killed at each of its steps, and repeated. After some steps that fails. --control: it is not killed."""
+"""`move` is killed at each of its steps, and repeated. --control: it is not killed."""
 
 import itertools
 import os

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A burst takes a stock etcd past its quota while PostgreSQL is down. It takes no write even once all is archived.
+"""A burst takes a stock etcd past its quota while PostgreSQL is down. It takes writes again once all is archived.
 
 --control: the quota is far above the relay's limit.
 """
