@@ -45,7 +45,7 @@ class Device:
         self.folder = folder
 
     def run(self, *words, stdin=""):
-        done = subprocess.run([PROGRAM, "--json", "-C", self.folder, *map(str, words)], input=stdin, capture_output=True, text=True, timeout=120)
+        done = subprocess.run([PROGRAM, "--json", "-C", self.folder, *map(str, words)], input=stdin, check=False, capture_output=True, text=True, timeout=120)
         reply = json.loads(done.stdout)
         if done.returncode:
             raise Failed(reply["error"], f"{reply['error']}: {reply['message']}")
