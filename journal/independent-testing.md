@@ -15,6 +15,8 @@ The counts are here so that it shows whether they fall.
 | ddc8706e | clients and connectors | 22 | 12 | not counted | frontends |
 | ddc8706e | the operator's tools | 12 | 7 | not counted | manual |
 | d7408857 | the fixes to keys, copies and connectors | 10 | 5 | 5 | mended |
+| a386bceb | the fixes to rows | 5 | not ranked | at least 1 | passed |
+| a386bceb | recoveries | 6 | not ranked | not counted | returned |
 
 Rank 1 is a loss of confirmed data, a wrong answer or a leak. The record of clients had 8,100 applied items and 41,000 reads on one relay. Its checker judged 17 promises, and found none broken.
 
