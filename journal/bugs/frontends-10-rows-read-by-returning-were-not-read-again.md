@@ -8,7 +8,7 @@ Status: fixed.
 
 **Cause.** Only queries counted as reads.
 
-**Fix.** A change that returns rows is one too, unless it only inserts given values. A decision by `rowcount` alone is still not checked: SQLAlchemy reads that always, and a backfill from a device that is behind must work.
+**Fix.** A change that returns rows is one too, unless it only inserts given values. [counted-1](counted-1-a-migration-rests-on-a-stale-rowcount.md) covers `rowcount`.
 
 **Test.** `test_rows_that_a_delete_has_returned_count_as_read`.
 

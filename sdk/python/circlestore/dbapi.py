@@ -21,7 +21,7 @@ from . import statements
 from .aio import Folder, Options
 from .blocking import Device
 from .generated.circlestore_uniffi import CirclestoreError
-from .migration import Done, Migration, Step
+from .migration import Changes, Done, Migration, Step
 from .statements import Kind, Statement
 from .values import AS_TUPLES
 
@@ -523,10 +523,12 @@ class Cursor:
     """The result of the latest statement, which is read whole when the statement runs."""
 
     arraysize = 1
-    rowcount = -1
     lastrowid: int | None = None
     _columns: Sequence[str] = ()
     _rows: Iterable[Any] = iter(())
+    _rowcount = -1
+    # What that is the sum of, in a transaction that is still open.
+    _changes: Sequence[Changes] = ()
     _is_closed = False
 
     def __init__(self, connection: Connection):
@@ -536,6 +538,13 @@ class Cursor:
     @property
     def description(self) -> tuple[tuple, ...] | None:
         return tuple([(name, None, None, None, None, None, None) for name in self._columns]) or None
+
+    @property
+    def rowcount(self) -> int:
+        """If the transaction ends as a migration, that applies only if the count is still the same."""
+        for it in self._changes:
+            it.is_read = True
+        return self._rowcount
 
     def execute(self, sql: str, parameters: Parameters = ()) -> Self:
         return self._execute(statements.read(sql), parameters)
@@ -560,13 +569,19 @@ class Cursor:
         if self.row_factory is not None:
             rows = [self.row_factory(self, row) for row in rows]
         self._rows = iter(rows)
-        self.rowcount = changes if statement.kind is Kind.WRITE else -1
+        self._rowcount, self._changes = -1, ()
+        if statement.kind is Kind.WRITE:
+            self._rowcount, self._changes = changes, [it.changes for it in self.connection._steps[-1:]]
         if rowid is not None:
             self.lastrowid = rowid
         return self
 
     def executemany(self, sql: str, many: Iterable[Parameters]) -> Self:
-        self.rowcount = sum(max(self.execute(sql, parameters).rowcount, 0) for parameters in many)
+        rowcount, changes = 0, list[Changes]()
+        for parameters in many:
+            rowcount += max(self.execute(sql, parameters)._rowcount, 0)
+            changes += self._changes
+        self._rowcount, self._changes = rowcount, changes
         self._columns, self._rows = (), iter(())
         return self
 

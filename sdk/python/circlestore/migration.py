@@ -8,6 +8,7 @@ import marshal
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from dataclasses import dataclass
 from datetime import timedelta
 from functools import partial
 from itertools import groupby
@@ -32,10 +33,19 @@ Done = tuple[Sequence[str], list[tuple[Any, ...]], int, int | None]
 """The columns, the rows, the number of changes and the last rowid."""
 
 
+@dataclass(slots=True)
+class Changes:
+    """How many rows a statement has changed, and whether the app has read that as its `rowcount`."""
+
+    number: int
+    is_read: bool = False
+
+
 class Step(NamedTuple):
     """A statement that has succeeded."""
 
     statement: Statement
+    changes: Changes
     values: Sequence[Any] = ()
     answer: int | None = None
     """A hash of the rows that it gave, if any."""
@@ -47,11 +57,20 @@ class Step(NamedTuple):
     def reads(self) -> bool:
         return self.statement.kind is Kind.READ or bool(self.change and self.change.returning)
 
+    @property
+    def is_counted(self) -> bool:
+        return self.changes.is_read and not self.statement.is_bookkeeping
+
+    def is_contradicted_by(self, again: "Step") -> bool:
+        """Whether the app would have been told something else."""
+        has_other_rows = self.reads and again.answer != self.answer
+        return has_other_rows or (self.is_counted and again.changes.number != self.changes.number)
+
     @classmethod
     def of(cls, statement: Statement, values: Sequence[Any], done: Done) -> "Step":
-        _, rows, _, rowid = done
+        _, rows, changes, rowid = done
         # Later versions of the encoding depend on which values are the same object.
-        return cls(statement, values, hash(marshal.dumps(rows, 2)) if rows else None, rowid)
+        return cls(statement, Changes(changes), values, hash(marshal.dumps(rows, 2)) if rows else None, rowid)
 
 
 class Migration:
@@ -96,7 +115,7 @@ class Migration:
     def change_schema(self, statement: Statement) -> None:
         """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
         self.end_rehearsal()
-        self.steps.append(Step(statement))
+        self.steps.append(Step(statement, Changes(0)))
 
     def rehearse(self) -> None:
         """Applies the steps so far in a rehearsal, unless one is open."""
@@ -159,7 +178,7 @@ class Migration:
         pieces: list[str | RowChange] = []
         # The app has been told these as `lastrowid`, and the migration will not keep them.
         passing_keys: set[str] = set()
-        for statement, _, _, rowid, change in self.steps:
+        for statement, _, _, _, rowid, change in self.steps:
             if change and not passing_keys.isdisjoint(statements.tokens(" ".join(change.tokens))):
                 raise _keys_were_seen()
             if change and change.loses_rowid:
@@ -191,7 +210,7 @@ class Migration:
             raise _read_is_stale()
         with self._begun_again() as again:
             for step in telling:
-                if again._repeat(step) != step.answer and step.reads:
+                if step.is_contradicted_by(again._repeat(step)):
                     raise _read_is_stale()
         return read
 
@@ -218,15 +237,15 @@ class Migration:
                     again.end_rehearsal()
                     actions.require(children, again._query)
 
-    def _repeat(self, step: Step) -> int | None:
-        """Makes another migration's step, and returns the hash of its answer."""
+    def _repeat(self, step: Step) -> Step:
+        """Makes another migration's step."""
         statement, values = step.statement, step.values
         if statement.kind is Kind.SCHEMA:
             self.change_schema(statement)
-            return None
+            return step
         if step.change:
             statement, values = statements.read(" ".join(step.change.tokens + step.change.returning)), ()
-        return Step.of(statement, values, self.run(statement, values)).answer
+        return Step.of(statement, values, self.run(statement, values))
 
     def _query(self, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
         self.rehearse()
@@ -249,6 +268,9 @@ class Migration:
             if not (statement.kind is Kind.READ or statement.only_adds or statement.is_bookkeeping):
                 end = max(end, after_any_read if statement.kind is Kind.WRITE else after_other_read)
                 has_just_copied = statement.copies
+            # An app may keep a change only because of its count.
+            if step.is_counted:
+                end = at + 1
             if step.reads:
                 after_any_read = at + 1
                 after_other_read = after_other_read if has_just_copied else at + 1

@@ -9,7 +9,7 @@ import re
 from typing import Any
 
 from sqlalchemy import Select, Table, pool
-from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect
+from sqlalchemy.dialects.sqlite.base import SQLiteCompiler, SQLiteDialect, SQLiteExecutionContext
 
 from . import dbapi, statements
 
@@ -32,9 +32,23 @@ class CirclestoreCompiler(SQLiteCompiler):
         return f"(CAST({quotient} AS INTEGER) - ({quotient} < CAST({quotient} AS INTEGER)))"
 
 
+class CirclestoreContext(SQLiteExecutionContext):
+    """SQLAlchemy would read every `rowcount`. A migration must rest only on those that the app asks for."""
+
+    def post_exec(self) -> None:
+        if self._rowcount is None:
+            self._rowcount = self.cursor._rowcount
+
+    @property
+    def rowcount(self) -> int:
+        _ = self.cursor.rowcount
+        return super().rowcount
+
+
 class CirclestoreDialect(SQLiteDialect):
     driver = "circlestore"
     statement_compiler = CirclestoreCompiler
+    execution_ctx_cls = CirclestoreContext
     supports_statement_cache = True
     default_paramstyle = "qmark"
     returns_native_bytes = True

@@ -182,6 +182,25 @@ class Migrations(RelayCase):
         self.ada.executemany("INSERT INTO archive VALUES (?)", self.ada.execute("DELETE FROM dose RETURNING id").fetchall())
         self.assert_refused("Busy", self.ada.commit)
 
+    def test_a_count_of_changed_rows_that_the_app_has_read_must_still_hold(self):
+        sql = "DELETE FROM dose WHERE grams > ?"
+        for key, delete in enumerate((lambda: self.ada.execute(sql, [1]), lambda: self.ada.executemany(sql, [[1], [0]])), 2):
+            for statements in (["BEGIN", "ALTER TABLE dose ADD unit"], []):
+                self.bo_writes(f"INSERT INTO dose VALUES ({key}{len(statements)}, 5, 'night')")
+                for it in statements:
+                    self.ada.execute(it)
+                self.assertGreater(delete().rowcount, 0)
+                self.ada.execute("CREATE INDEX by_label ON dose (label)")
+                self.assert_refused("Busy", self.ada.commit)
+
+    def test_a_count_that_still_holds_or_was_not_read_keeps_no_migration_back(self):
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.ada.execute("ALTER TABLE dose ADD unit")
+        self.ada.execute("UPDATE dose SET unit = 'g'")
+        self.assertEqual(self.ada.execute("UPDATE dose SET grams = 3 WHERE label = 'morning'").rowcount, 1)
+        self.ada.commit()
+        self.assertEqual(self.bo_reads("SELECT grams, unit FROM dose ORDER BY id"), [[3, "g"], [5, "g"]])
+
     def test_each_inserts_subquery_sees_the_rows_before_it(self):
         insert = "INSERT INTO dose (grams) VALUES ((SELECT max(grams) + 1 FROM dose))"
         self.commit("ALTER TABLE dose DROP label", insert, insert, insert)

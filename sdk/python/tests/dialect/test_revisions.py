@@ -67,3 +67,13 @@ class DroppedColumnTest(fixtures.TestBase):
         run(*BEDS, "ALTER TABLE bed DROP ward", "UPDATE bed SET name = 'a'")
         upgrade(tmp_path, "with op.batch_alter_table('bed') as table: table.alter_column('name', nullable=False)")
         assert run("SELECT * FROM bed").all() == [(1, "a")]
+
+
+class RowCountTest(fixtures.TestBase):
+    def test_a_migration_rests_on_a_count_only_once_the_app_has_read_it(self):
+        run(*BEDS)
+        with config.db.connect() as connection:
+            connection.exec_driver_sql("ALTER TABLE bed ADD kind")
+            result = connection.exec_driver_sql("UPDATE bed SET kind = 'cot'")
+            step = connection.connection.dbapi_connection._migration.steps[-1]
+            assert (step.is_counted, result.rowcount, step.is_counted) == (False, 1, True)
