@@ -1,6 +1,6 @@
 # recheck-11: a transaction committed without a statement that failed inside a function nobody awaited
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by.** Independent testing of the fixes to the SDKs.
 
@@ -10,8 +10,9 @@ Status: partly fixed.
 
 **Fix.** After a statement fails, the transaction listens for unhandled rejections, and rolls back if its error is one or the cause of one. Ending a transaction at any failed statement, as PostgreSQL does, would break apps that catch a conflict and go on.
 
-React Native reports no unhandled rejection to a library, so the bug remains there.
+React Native has no such event, and its one public tracker belongs to the app and waits 2 s. So there the transaction wraps the two hooks of Hermes's `Promise`, which that tracker uses too.
+They are not a public interface. The test would show a version that drops them.
 
-**Test.** "a failure inside a function that nothing awaits rolls back, unless something handles it", in Node and Chromium.
+**Test.** "a failure inside a function that nothing awaits rolls back, unless something handles it", in Node, Chromium and Hermes. In Hermes it was seen to fail without the hooks.
 
 **Cost.** A transaction in which a statement has failed waits two more timer ticks before it commits.

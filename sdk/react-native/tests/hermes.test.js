@@ -26,6 +26,14 @@ test("Drizzle and Kysely read and write", async (t) => {
   assert.deepEqual(await story("drivers"), [rows, rows]);
 });
 
+test("a failure inside a function that nothing awaits rolls back, unless something handles it", async (t) => {
+  const story = await newApp(t);
+  assert.deepEqual(await story("failuresInHelpers"), [
+    ["DuplicateKey", "DuplicateKey", "no error", "no error", "no error"],
+    ["a2", "a3", "a4", "gloves"],
+  ]);
+});
+
 test("a component's query follows a write", async (t) => {
   const story = await newApp(t);
   assert.deepEqual(await story("hook"), [{ name: "gloves" }]);

@@ -1,5 +1,11 @@
 /** Hearing from the platform which rejections nothing has handled. No promise can tell that of those that follow it. */
 
+type Hook = (promise: unknown, reason?: unknown) => void;
+
+/** Hermes has no event for them, but its `Promise` has two hooks. They come first among names that vary by version. */
+const hooks = Promise as unknown as Record<string, Hook | null | undefined>;
+const [ON_HANDLE, ON_REJECT] = Object.keys(Promise).filter((name) => /^_\w$/.test(name));
+
 export class UnhandledRejections {
   /** Each reason, under its promise where the platform names that. */
   readonly #reasons = new Map<unknown, unknown>();
@@ -18,6 +24,9 @@ export class UnhandledRejections {
       on("uncaughtExceptionMonitor", (reason) => note(reason, reason));
       // An only listener would keep Node from ending the process.
       if (process.listenerCount("unhandledRejection")) on("unhandledRejection", note);
+    } else if (ON_HANDLE && ON_REJECT) {
+      this.#hook(ON_HANDLE, forget);
+      this.#hook(ON_REJECT, (promise, reason) => note(reason, promise));
     } else if ("addEventListener" in globalThis) {
       const on = (
         event: "unhandledrejection" | "rejectionhandled",
@@ -29,6 +38,20 @@ export class UnhandledRejections {
       on("unhandledrejection", (it) => note(it.reason, it.promise));
       on("rejectionhandled", (it) => forget(it.promise));
     }
+  }
+
+  #hook(name: string, listener: Hook | undefined): void {
+    const earlier = hooks[name];
+    const both: Hook = (promise, reason) => {
+      listener?.(promise, reason);
+      earlier?.(promise, reason);
+    };
+    hooks[name] = both;
+    this.#unlisteners.push(() => {
+      // A later hook may still call this one.
+      listener = undefined;
+      if (hooks[name] === both) hooks[name] = earlier;
+    });
   }
 
   /** Whether it is one of them, or the cause of one, as when an ORM wraps its driver's errors. */

@@ -28,6 +28,29 @@ export async function drivers(device) {
   ];
 }
 
+export async function failuresInHelpers(device) {
+  const add = async (on, name) => await on.execute("INSERT INTO item VALUES (?)", [name]);
+  const wrap = (cause) => Promise.reject(new Error("an ORM's own", { cause }));
+  const beginnings = [
+    (on) => void add(on, "gloves"),
+    (on) => void add(on, "gloves").catch(wrap),
+    (on) => void add(on, "gloves").catch(() => {}),
+    (on, failing = add(on, "gloves")) => on.query("SELECT 1").then(() => failing.catch(() => {})),
+    (on) => add(on, "gloves").catch(() => {}),
+  ];
+  await add(device, "gloves");
+  const reported = new Promise((onUnhandled) =>
+    HermesInternal.enablePromiseRejectionTracker({ allRejections: true, onUnhandled }),
+  );
+  const names = [];
+  for (const [at, begin] of beginnings.entries()) {
+    names.push(await nameOf(device.transaction(async (on) => (await begin(on), add(on, `a${at}`)))));
+  }
+  // The app's own tracker must still hear of them.
+  await reported;
+  return [names, (await device.queryArrays("SELECT name FROM item ORDER BY name")).rows.flat()];
+}
+
 export function hook(device) {
   return new Promise((resolve, reject) => {
     function Items() {
