@@ -230,6 +230,16 @@ class Migrations(RelayCase):
         self.commit("BEGIN", "ALTER TABLE note ADD kind TEXT", "UPDATE note SET kind = 'N-' || id WHERE body IS NOT NULL")
         self.commit("ALTER TABLE note ADD short TEXT", "UPDATE note SET short = substr(id, 1, 8)")
 
+    @unittest.expectedFailure
+    def test_a_value_that_came_from_a_circle_is_not_bound_into_a_backfill(self):
+        """See journal/bugs/frontends-12-a-db-api-migration-published-one-circle-rows-value.md."""
+        circle = self.ada.device.create_circle("Rosa")
+        with self.ada:
+            self.ada.execute("INSERT INTO note VALUES (?, 'a', 'a fall')", [circle])
+        self.ada.executescript("BEGIN; ALTER TABLE note ADD kind TEXT")
+        secret = self.ada.execute("SELECT body FROM note").fetchone()
+        self.assert_refused("SqlNotAllowed", self.ada.execute, "UPDATE note SET kind = ?", secret)
+
     def test_a_migration_is_refused_if_its_delete_actions_would_differ_from_those_that_the_app_saw(self):
         self.commit("CREATE TABLE taken (id INTEGER PRIMARY KEY, dose INTEGER REFERENCES dose ON DELETE CASCADE)")
         self.commit("BEGIN", "REPLACE INTO dose (id) VALUES (1)", "CREATE INDEX while_childless ON dose (grams)")

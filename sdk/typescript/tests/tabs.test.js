@@ -219,6 +219,26 @@ test("writing tabs that freeze in turn hand over, offline too, and each write ap
   assert.deepEqual(await first.run(everythingWritten), acknowledged);
 });
 
+// An expected failure: see journal/bugs/K85-a-suspended-tab-holds-up-the-others.md.
+test("a tab writes while the owner is suspended with no event", { todo: true }, async () => {
+  const second = await anotherTab();
+  await second.run((context) => {
+    context.hasStopped = new Promise((hear) => (new BroadcastChannel("stopped").onmessage = hear));
+  });
+  const [owner] = first.page.workers();
+  const resumed = owner.evaluate(() => {
+    new BroadcastChannel("stopped").postMessage("");
+    for (const end = Date.now() + 5000; Date.now() < end;);
+    return Date.now();
+  });
+  const written = await second.run(async ({ device, hasStopped }, ADD) => {
+    await hasStopped;
+    await device.execute(ADD, ["second"]);
+    return Date.now();
+  }, ADD);
+  assert.ok(written < (await resumed), "it has waited for the owner");
+});
+
 test("a live query sees other tabs' writes, before and after a hand-over", async () => {
   const [second, third] = [await anotherTab(), await anotherTab()];
   await third.run(({ device }) => {
