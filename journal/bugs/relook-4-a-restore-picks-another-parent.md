@@ -9,6 +9,7 @@ Status: fixed.
 **Cause.** Nothing but a key named a row. Comparing values was tried first, and cannot tell a parent that is back and edited from another row.
 
 **Fix.** [Holders](../passed-keys.md#holders). They first left two cases, which [were closed later](../passed-keys.md#after-the-retention-and-across-conversions): a key that was reused only after its old row was forgotten, and a referenced value that a migration converts.
+Seeds 703 and 787 then showed that the writer looked up too little: nothing if only the parent's table got another key, and no name that the parent had between two migrations. She now looks up each.
 
 **Test.** `attacks/reused_keys.rs`, and the tests in `fold/passed_keys.rs` whose names begin with `a_late_`.
 

@@ -159,6 +159,11 @@ struct MissedTables<'a> {
 }
 
 impl<'a> MissedTables<'a> {
+    fn new(since: Since<'a>) -> Self {
+        let known = BTreeMap::new();
+        Self { since, known }
+    }
+
     /// `None` if the table's changes stay as they are.
     fn of(&mut self, table: TableId) -> Result<Option<&Missed<'a>>> {
         let schema = self.since.tables.catalog().schema();
@@ -205,6 +210,7 @@ impl Converting<'_> {
     fn part(&mut self, audience: Audience, part: &mut OpenedPart) -> Result<()> {
         let writes_seen = part.writes_seen();
         let (tables, terms) = (self.tables, &mut part.terms);
+        let schema = tables.catalog().schema();
         let since = Since {
             tables,
             audience,
@@ -213,28 +219,13 @@ impl Converting<'_> {
             now: LATEST,
             is_a_verdict: false,
         };
-        let mut all_missed = MissedTables {
-            since,
-            known: BTreeMap::new(),
-        };
+        let mut all_missed = MissedTables::new(since);
+        let mut stages = Vec::from_iter(converted_parents::stages(since).map(MissedTables::new));
         let (mut originals, mut builds_on) = (Vec::new(), BTreeSet::new());
         for (index, change) in part.changes.iter_mut().enumerate() {
-            let Some(missed) = all_missed.of(change.table())? else {
-                continue;
-            };
-            if let WritePurpose::Append(_) = terms.purpose {
-                return Err(Loss::SchemaChanged.because("a piece of a value cannot be converted"));
-            }
+            let missed = all_missed.of(change.table())?;
             let (table, row) = row_of(tables, audience, change);
             let key = Key::primary(table, &row);
-            if missed.may_have_moved_rows()
-                && !matches!(change, RowChange::Insert { .. })
-                && (table.past.dropped.is_some() || tables.row(table, &row)?.is_none())
-            {
-                return Err(
-                    Loss::SchemaChanged.because("a migration has moved its row to another table")
-                );
-            }
             let edit = self.seen.get(&key).copied();
             let seen = edit.and_then(|it| it.old.as_ref().zip(it.new.as_ref()));
             let seen = seen.map(|(without, with)| SeenRow {
@@ -244,8 +235,39 @@ impl Converting<'_> {
             });
             let read = terms.reads.get(index).unwrap_or(NOTHING);
             let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);
+            let mut check_parents = |converted: &RowChange| {
+                if schema[converted.table()].references.is_empty() {
+                    return Ok(());
+                }
+                let mut forms = Vec::new();
+                for stage in &mut stages {
+                    let form = match stage.of(table.id)? {
+                        Some(missed) => missed.convert(change, (read, expected), seen)?.change,
+                        None => change.clone(),
+                    };
+                    forms.push((stage.since.now, form));
+                }
+                forms.push((LATEST, converted.clone()));
+                converted_parents::check(since, &writes_seen, &forms)
+            };
+            // A reference is renamed without any change to its row, if its parent's table gets another key.
+            let Some(missed) = missed else {
+                check_parents(change)?;
+                continue;
+            };
+            if let WritePurpose::Append(_) = terms.purpose {
+                return Err(Loss::SchemaChanged.because("a piece of a value cannot be converted"));
+            }
+            if missed.may_have_moved_rows()
+                && !matches!(change, RowChange::Insert { .. })
+                && (table.past.dropped.is_some() || tables.row(table, &row)?.is_none())
+            {
+                return Err(
+                    Loss::SchemaChanged.because("a migration has moved its row to another table")
+                );
+            }
             let converted = missed.convert(change, (read, expected), seen)?;
-            converted_parents::check(since, &writes_seen, (change, &converted.change))?;
+            check_parents(&converted.change)?;
             let is_copied = converted.change.table() != table.id;
             if terms.strict && !matches!(change, RowChange::Insert { .. }) {
                 let read = self.strict_read(missed, read, edit)?;
@@ -283,7 +305,7 @@ impl Converting<'_> {
             }
         }
         self.check_named(audience, &terms.purpose)?;
-        terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
+        terms.rewrites_seen = schema.rewrites_seen_in(audience);
         if part.after.is_empty() && !builds_on.is_empty() {
             part.losses_seen = losses_seen(tables, audience)?;
         }

@@ -409,6 +409,47 @@ fn a_late_child_misses_a_row_that_has_taken_a_value_which_a_migration_converts()
 }
 
 #[test]
+fn a_late_child_misses_a_row_that_has_taken_a_value_which_had_another_name_in_between() {
+    let rebuild = |name: &str, columns: &str| {
+        format!(
+            "CREATE TABLE new ({columns}); INSERT INTO new SELECT * FROM {name};
+             DROP TABLE {name}; ALTER TABLE new RENAME TO {name}"
+        )
+    };
+    let respell =
+        |how| format!("UPDATE bed SET code = {how}(code); UPDATE drip SET bed = {how}(bed)");
+    let (upper, lower) = (respell("upper"), respell("lower"));
+    let by_id = rebuild("drip", "drug PRIMARY KEY, bed TEXT REFERENCES bed (id)");
+    let rekey = rebuild(
+        "bed",
+        "id TEXT UNIQUE, code TEXT UNIQUE, patient, PRIMARY KEY (code, id)",
+    );
+    for (before, after) in [("", &by_id), ("", &rekey), (&upper, &lower)] {
+        for is_passed in [false, true] {
+            let mut device = Device::new(
+                "CREATE TABLE bed (id TEXT PRIMARY KEY, code TEXT UNIQUE, patient);
+                 CREATE TABLE drip (drug PRIMARY KEY, bed TEXT REFERENCES bed (code))",
+                &[],
+            );
+            device.write("INSERT INTO bed VALUES ('a', 'a', 'Rosa')");
+            let late = device.make("INSERT INTO drip VALUES ('insulin', 'a')");
+            if !before.is_empty() {
+                device.migrate(before);
+            }
+            if is_passed {
+                device.write("DELETE FROM bed");
+            }
+            device.migrate(after);
+            if is_passed {
+                device.write("INSERT INTO bed VALUES ('a', 'a', 'Zed')");
+            }
+            let loss = device.loss(&device.converted(&late));
+            assert_eq!(loss.is_some(), is_passed, "{after}");
+        }
+    }
+}
+
+#[test]
 fn a_late_edit_misses_a_row_that_has_taken_a_key_which_a_migration_respells() {
     let mut device = Device::new("CREATE TABLE bed (id TEXT PRIMARY KEY, patient)", &[]);
     device.write("INSERT INTO bed VALUES ('007', 'Rosa')");
