@@ -19,8 +19,17 @@ use crate::{
 
 /// The schema that each missed migration has met: from the position of the one before it, up to its own.
 pub(super) fn stages(since: Since<'_>) -> impl Iterator<Item = Since<'_>> {
-    let missed = since.tables.catalog().schema().rewrites().iter();
-    let positions = BTreeSet::from_iter(missed.skip(since.seen as usize).map(|it| it.position));
+    let (schema, seen) = (since.tables.catalog().schema(), since.seen);
+    let positions: BTreeSet<_> = match since.audience {
+        Audience::Store => (schema.rewrites().iter().skip(seen as usize))
+            .map(|it| it.position)
+            .collect(),
+        // A circle's part does not count the others, so its author may have seen them.
+        Audience::Circle(_) => schema
+            .rewrites_missed(seen, LATEST)
+            .map(|it| it.1.position)
+            .collect(),
+    };
     positions.into_iter().map(move |it| Since {
         now: Position(it.0 - 1),
         ..since
