@@ -1,6 +1,6 @@
 # mended-9: one bad block near the end of an encrypted folder silently takes back what a sync had received
 
-Status: open.
+Status: partly fixed.
 
 **Found by** independent testing of [K25's fix](K25-damage-to-a-folder.md).
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** What a device receives is committed without waiting for the disk, and closing does not move the sync mark. Damage above the mark passes for a write that a power cut has torn.
 
-**Fix.** None was attempted. Syncing the file and moving the mark when a device closes or goes idle would end it.
+**Fix.** A connection that has committed syncs the file and moves the mark when it closes. A process that is killed still leaves such commits above the mark. So does one that closes while another holds the append lock.
 
-**Test.** `damage_does_not_take_back_an_unsynced_commit_of_a_file_that_was_closed`, in `crates/circlestore-pages/tests/pages/decay.rs`, is an expected failure.
+**Test.** `damage_does_not_take_back_an_unsynced_commit_of_a_file_that_was_closed`, in `crates/circlestore-pages/tests/pages/decay.rs`. What is left has none.
 
-**Cost.** None.
+**Cost.** One more sync at such a close.

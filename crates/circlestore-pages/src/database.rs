@@ -21,6 +21,7 @@ pub struct Database {
     seen: Option<u64>,
     /// It holds the writer's lock.
     transaction: Option<Transaction>,
+    has_committed: bool,
 }
 
 struct Transaction {
@@ -41,6 +42,7 @@ impl Database {
             versions,
             seen: None,
             transaction: None,
+            has_committed: false,
         })
     }
 
@@ -77,6 +79,7 @@ impl Database {
         };
         if !batch.is_first || !pages.is_empty() || batch.cut_at.is_some() {
             self.append(Some(durability))?;
+            self.has_committed = true;
             self.seen = Some(self.map()?.committed_at());
         }
         self.transaction = None;
@@ -280,6 +283,19 @@ impl Database {
             tracing::warn!(%error, "could not save the page map");
         }
         Ok(())
+    }
+}
+
+/// Damage above the sync mark passes for a torn write, so a writer leaves no commit there when it closes.
+impl Drop for Database {
+    fn drop(&mut self) {
+        // Closing waits for nobody. Another writer moves the mark when it closes in its turn.
+        if self.has_committed && self.append_lock.try_lock().unwrap_or(false) {
+            if let Err(error) = self.versions.log.sync_commits() {
+                tracing::warn!(%error, "could not sync the last commits");
+            }
+            self.append_lock.unlock();
+        }
     }
 }
 

@@ -420,6 +420,18 @@ impl Log {
         Ok(())
     }
 
+    /// Brings every commit below the sync mark. The caller holds the append lock.
+    pub fn sync_commits(&mut self) -> Result<()> {
+        if self.is_current()?
+            && self.follow(Reach::All)? != Stop::TakenBack
+            && self.settled_end > self.frames().mark()?
+        {
+            self.sync()?;
+            self.write_mark(self.settled_end);
+        }
+        Ok(())
+    }
+
     pub fn is_map_due(&self, settings: &Settings) -> bool {
         // However large the databases are, maps stay a small share of what is written.
         let pages: usize = self

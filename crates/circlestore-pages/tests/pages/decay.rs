@@ -64,9 +64,7 @@ fn the_last_blocks_are_rebuilt_after_every_commit_even_if_another_follows_before
     }
 }
 
-// Known issue mended-9.
 #[test]
-#[should_panic(expected = "the commit is taken back")]
 fn damage_does_not_take_back_an_unsynced_commit_of_a_file_that_was_closed() {
     let (disk, file, connection) = start(key());
     (connection.execute_batch("PRAGMA synchronous = NORMAL")).unwrap();
