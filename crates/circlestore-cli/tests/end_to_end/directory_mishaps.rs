@@ -4,7 +4,7 @@ use serde_json::Value;
 
 use crate::{
     directory::{Agency, PLACES, codes, counts, staff},
-    rig::Device,
+    rig::{Device, copy_folder},
 };
 
 const TEAMS: &str = "1,Dan,north,manager\n2,Eve,north,\n3,Fay,south,\n";
@@ -261,6 +261,24 @@ fn a_run_does_not_reinstate_its_leaver_once_a_person_has_revoked_him_too() {
     agency.ada.change(&["revoke", "Dan"]);
     assert_warns(&agency.apply(TEAMS, &[]), "Dan (1) is suspended");
     assert_eq!(dan.error(&["sync"]), "Suspended");
+}
+
+#[test]
+fn a_restored_folder_does_not_reinstate_a_leaver_whom_its_admin_has_revoked_since_the_backup() {
+    for stayers in ["2,Eve,north,\n3,Fay,south,\n", "2,Eve,north,\n"] {
+        let agency = Agency::new();
+        let (dan, _) = agency.branch_manager(TEAMS);
+        dan.change(&["circle", "create", "own"]);
+        agency.ada.sync();
+        agency.apply(stayers, &["--revoke", "--force"]);
+        let backup = agency.ada.folder.with_file_name("backup");
+        copy_folder(&agency.ada.folder, &backup);
+        agency.ada.change(&["revoke", "Dan"]);
+        copy_folder(&backup, &agency.ada.folder);
+        agency.ada.sync();
+        assert_warns(&agency.apply(TEAMS, &["--force"]), "Dan (1) is suspended");
+        assert_eq!(dan.error(&["sync"]), "Suspended");
+    }
 }
 
 #[test]

@@ -312,12 +312,13 @@ impl Device {
                     },
                 }
             };
-            super::staff::history::note_revoked_by_a_person(database, users)?;
+            let also =
+                super::staff::history::note_revoked_by_a_person(database, rosters.store(), users)?;
             // To revoke someone who has yet to join is to cancel her invite, with all that its use brings.
             let sql = "SELECT id FROM circlestore_codes WHERE kind = 'invite' AND admin";
             let mut invites: Vec<DeviceId> = database.select(sql, [], |row| parsed(row, 0))?;
             invites.retain(|it| users.contains(&UserId::enrolled_by(*it)));
-            let task = Task::Change(intent([devices, &invites].concat()));
+            let task = Task::Change(intent([devices, &invites, &also].concat()));
             push_roster_task(database, id, task, &describe(&intent(devices.to_vec())))?;
             destruction::note_descendants(database.connection(), id, &descendants)?;
             super::grants::note(

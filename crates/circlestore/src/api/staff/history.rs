@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{CircleId, StoreRoster, UserId};
+use circlestore_protocol::{CircleId, DeviceId, Motion, StoreChange, StoreRoster, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,17 +43,35 @@ impl DirectoryHistory {
 }
 
 /// A person has revoked these users, so no run may reinstate them, even if a run had suspended them first.
+///
+/// Returns any device of theirs that the revocation must also name. It would otherwise repeat the run's suspension
+/// and not be logged, so a backup of this folder could never learn of it.
 pub(in crate::api) fn note_revoked_by_a_person(
     database: &Database,
+    store: &StoreRoster,
     users: &[UserId],
-) -> Result<()> {
+) -> Result<Vec<DeviceId>> {
     let mut history = DirectoryHistory::load(database)?;
     let before = history.shut_out.len();
     history.shut_out.retain(|user, _| !users.contains(user));
-    if history.shut_out.len() < before {
-        history.save(database)?;
+    if history.shut_out.len() == before {
+        return Ok(Vec::new());
     }
-    Ok(())
+    history.save(database)?;
+    // Another admin's proposal holds them already, and only the same motion consents to it.
+    let motion = Motion::of(&StoreChange::Revoke {
+        users: users.to_vec(),
+        devices: Vec::new(),
+    });
+    let (me, mut proposals) = (database.user()?, store.consent().proposals().iter());
+    if proposals.any(|it| it.user != me && Some(&it.motion) == motion.as_ref()) {
+        return Ok(Vec::new());
+    }
+    let theirs = users.iter().flat_map(|it| store.principals_of(*it));
+    let mut ids = theirs.map(|(id, _)| id);
+    Ok(Vec::from_iter(
+        ids.find(|it| store.is_live_and_lasting(*it)),
+    ))
 }
 
 /// Follows a revocation in the log. The roster does not keep whether an invite was revoked or has expired.

@@ -25,8 +25,10 @@ impl Planner<'_> {
         });
 
         let is_ours = |device| store.first_id(device) == store.first_id(self.device);
-        let (ours, others): (Vec<_>, Vec<_>) =
-            (store.consent().proposals().iter()).partition(|it| is_ours(it.device));
+        // A run names only users. A proposal that names a device is a person's, even on this device.
+        let may_be_a_runs = |position| proposals.iter().any(|(it, _)| *it == position);
+        let (ours, others): (Vec<_>, Vec<_>) = (store.consent().proposals().iter())
+            .partition(|it| is_ours(it.device) && may_be_a_runs(it.position));
         let held_by_others = others.iter().flat_map(|it| store.suspended_by(it.position));
         let held_by_others = BTreeSet::from_iter(held_by_others);
         let is_held_by_others = |user| {
