@@ -12,11 +12,13 @@ Status: partly fixed.
 
 That makes more depend on who has connected lately. A relay forgot that whenever it closed a store, after five to ten idle minutes. It now remembers for as long as it runs.
 
-**Test.** The last five in `attacks/last_keys.rs`. Three failed before the fix, and one is the expected failure for what is left.
+The custodian's paper key at first still counted for ever. It now becomes silent as a device does, a retention after it was printed, for removals and revocations alike.
 
-**Cost.** The last phone of a user who has a circle of her own is suspended and not wiped, even if she has a paper key.
+**Test.** Those about paper keys and the custodian in `attacks/last_keys.rs`. The custodian's first test revoked twice and expected the second to be final. The test was wrong: a plain revocation never makes a suspension final, so it now reinstates in between.
 
-**What is left.** A phone that was lost less than a retention ago still counts. So does the custodian's paper key, or no leaver with a circle of her own could be revoked in such a store.
-[Who keeps a circle's keys](../last-keys.md#a-phone-that-was-lost-lately) has the options.
+**Cost.** The last phone of a user who has a circle of her own is suspended and not wiped, even if she has a paper key. Leaving a circle to an old custodian's key takes `--destroy`, although that key still opens it.
+
+**What is left.** A phone that was lost less than a retention ago still counts, and so does a custodian's key that was printed and lost within one. Nobody can tell either from one that is merely away, and a removed device must erase its rows at once.
+[Who keeps a circle's keys](../last-keys.md#a-phone-that-was-lost-lately) has that argument, and the options. The expected failure is `a_circle_outlasts_a_leave_just_after_its_other_members_phone_was_lost`.
 
 **The simulation.** In seed 47 an admin's sign-out suspended her, and the other admin then stood down. The run ended with nobody to reinstate her, because it took her suspended phone for a running device and left her paper key unused. She now uses it, and the seed holds.

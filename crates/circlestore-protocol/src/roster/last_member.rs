@@ -19,7 +19,7 @@ impl StoreRoster {
     /// has a replacement code out, has probably been lost. So has a device that is silent.
     ///
     /// A paper key gives no sign of life until it is used, so nobody would notice its loss. Only the custodian's counts,
-    /// since keeping it is all that she is for.
+    /// since keeping it is all that she is for. It becomes silent as a device does, counted from when it was printed.
     fn is_dependable(
         &self,
         is_silent: impl Fn(DeviceId) -> bool,
@@ -27,10 +27,7 @@ impl StoreRoster {
         let replaced = self.being_replaced();
         move |user, id| {
             let is_device = self.principal(id).is_some_and(|it| it.is_device());
-            let is_at_hand = match is_device {
-                true => !is_silent(id),
-                false => self.custodian() == Some(user),
-            };
+            let is_at_hand = (is_device || self.custodian() == Some(user)) && !is_silent(id);
             is_at_hand && !replaced.contains(&user) && !self.is_suspended(id, Rosters::NOW)
         }
     }

@@ -18,7 +18,12 @@ pub(super) async fn objection(
 ) -> Option<Rejection> {
     let judge = |is_old: &dyn Fn(Position) -> bool| {
         let state = &log.view().state;
-        let last_entry = |id| state.last(id).map_or(Position::START, |it| it.position);
+        // A paper key logs nothing, so the entry that made it is its last sign of life.
+        let made_at = |id| Some(state.rosters().store().principal(id)?.span.from);
+        let last_entry = |id| {
+            let own = state.last(id).map(|it| it.position);
+            own.or_else(|| made_at(id)).unwrap_or(Position::START)
+        };
         (state.rosters()).objection_without(author, roster, |id| {
             !log.context().has_heard_from(log.id(), id) && is_old(last_entry(id))
         })

@@ -8,6 +8,7 @@ use circlestore_relay::Limits;
 use crate::{
     backups::{Ward, take},
     recovery::with_code,
+    stage::{SCHEMA, Stage, founder},
     suspension::{Office, error_of, notes, office, user},
 };
 
@@ -246,6 +247,66 @@ fn a_suspended_phone_is_erased_once_its_paper_key_has_been_used_and_confirmed() 
         office.stage.sync(&[&ada, &new_phone]);
         assert_eq!(office.standing(&ben), "revoked");
         assert_eq!(notes(&new_phone), ["first".into()]);
+    }
+}
+
+/// Ben has a circle of his own, and the custodian's paper key is older than the retention.
+fn office_with_a_silent_custodian() -> (Office, [Device; 3]) {
+    let mut stage = Stage::with_default_settings(founder(SCHEMA));
+    let ada = stage.ada.clone();
+    let paper = ada.name_custodian("Vault").unwrap().code;
+    ada.limit_circle_creators(false).unwrap();
+    let ben = stage.hire("Ben");
+    let team = stage.circle(&ben, &[]);
+    let mut office = Office { stage, team };
+    office.write(&ben, "first");
+    office.stage.sync(&[&ben, &ada]);
+    office.stage.relay.advance(long_silence());
+    (office, [ada, ben, with_code(&paper)])
+}
+
+#[test]
+fn a_revocation_leaves_a_circle_to_a_long_silent_custodian_only_once_she_has_shown_her_key() {
+    let (mut office, [ada, ben, vault]) = office_with_a_silent_custodian();
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "Suspended");
+    // A plain revocation never makes a suspension final, so that is taken back before each new try.
+    office.answer(&ada, Device::retract_proposal);
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "Suspended");
+    office.answer(&ada, Device::retract_proposal);
+    office.stage.sync(&[&vault, &ada]);
+    office.revoke(&ada, &[&ben], Allow::default());
+    assert_eq!(office.standing(&ben), "revoked");
+    assert_eq!(notes(&vault), ["first".into()]);
+}
+
+#[test]
+fn a_circle_outlasts_its_last_members_leave_although_the_custodians_paper_key_is_lost() {
+    let (mut office, [_, ben, _]) = office_with_a_silent_custodian();
+    ben.leave_circle(office.team).unwrap();
+    office.stage.sync(&[&ben]);
+    assert_ne!(notes(&ben), [], "no device that is left has the circle");
+}
+
+#[test]
+fn a_removal_leaves_a_circle_to_a_long_silent_custodian_once_she_has_shown_her_key_or_if_it_may_destroy()
+ {
+    for is_shown in [false, true] {
+        let (mut office, [ada, ben, vault]) = office_with_a_silent_custodian();
+        let removal = ada.remove_members(office.team, &[user(&ben)]).unwrap();
+        office.stage.sync(&[&ada]);
+        assert_eq!(error_of(&ada, removal).as_deref(), Some("WouldDestroy"));
+        let allow = if is_shown {
+            office.stage.sync(&[&vault]);
+            Allow::default()
+        } else {
+            Allow::DESTROY
+        };
+        ben.leave_circle_with(office.team, allow).unwrap();
+        office.stage.sync(&[&ben, &vault]);
+        assert_eq!(notes(&ben), []);
+        assert_eq!(notes(&vault), ["first".into()]);
     }
 }
 
