@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId, WriteId};
 use circlestore_protocol::{
-    Change, CircleChange, CodeKind, KeyChange, Rejection, RosterChange,
+    Change, CircleChange, CodeKind, KeyChange, Rejection, RosterChange, StoreChange,
     message::{Refusal, ToDevice, ToRelay},
 };
 
@@ -151,6 +151,16 @@ impl Checker {
             if let Some(sign) = sign.filter(|_| !self.members.consent.is_suspended(device)) {
                 let hers = latest.entry(user).or_default();
                 *hers = sign.max(*hers);
+            }
+        }
+        // The custodian's paper key shows no life after the entry that printed it.
+        for (key, _, user) in self.members.unused(CodeKind::PaperKey) {
+            let prints = |change: &Change| matches!(change, Change::Store(StoreChange::Invite { keys, .. }) if keys.id() == key);
+            let printed = (self.log.iter().map(|it| &it.record))
+                .find(|it| it.entry.roster().is_some_and(|it| prints(&it.change)));
+            if let Some(printed) = printed.filter(|_| self.members.custodian == Some(user)) {
+                let hers = latest.entry(user).or_default();
+                *hers = (printed.saved_at * 1000).max(*hers);
             }
         }
         (silence.removals.entry((relay, submission.entry.stamp.id))).or_insert(latest);
