@@ -133,6 +133,13 @@ impl Sql {
         })
     }
 
+    /// The names of that schema's triggers, with those that only feed a search.
+    fn declared_triggers(&self, python: Python<'_>) -> PyResult<Vec<String>> {
+        call(python, || {
+            Ok(self.device.native()?.device().declared_triggers()?)
+        })
+    }
+
     /// Identifies the store's rows in those of these names that are tables or views.
     fn rows_read(&self, python: Python<'_>, names: Vec<String>) -> PyResult<RowsRead> {
         call(python, || {

@@ -99,6 +99,17 @@ impl SqlTransaction {
         })
     }
 
+    /// The names of that schema's triggers, with those that only feed a search.
+    fn declared_triggers(&self, python: Python<'_>) -> PyResult<Vec<String>> {
+        call(python, || {
+            let state = self.0.lock();
+            let Some(open) = &state.open else {
+                return Err(Failure::transaction_ended(state.longest_idle));
+            };
+            Ok(open.declared_triggers())
+        })
+    }
+
     /// Returns the write's id in the outbox, if any row changed.
     fn commit(&self, python: Python<'_>) -> PyResult<Option<String>> {
         call(python, || {

@@ -450,7 +450,12 @@ class Connection:
         if statement.creates is None or not statement.unless_exists or self._migration:
             return False
         _, found, _, _ = self._run(_FIND_IN_SCHEMA, statement.creates)
-        return bool(found)
+        return bool(found) or self._has_trigger(*statement.creates)
+
+    def _has_trigger(self, kind: str, name: str) -> bool:
+        """One that only feeds a search is not in sqlite_schema."""
+        schema = self._transaction or self._sql
+        return kind == "TRIGGER" and name in map(statements.in_capitals, schema.declared_triggers())
 
     def _require_a_free_name(self, statement: Statement) -> None:
         """Other apps add each column at every start, and ignore the error. It must not wait for the commit."""
@@ -463,7 +468,7 @@ class Connection:
             self._migration.end_rehearsal()
         query = self._transaction.execute if self._transaction else self._sql.query
         _, found, _, _ = query(_FIND_IN_SCHEMA.sql, statement.creates, AS_TUPLES)
-        if found or any(it.creates == statement.creates for it in collected):
+        if found or self._has_trigger(*statement.creates) or any(it.creates == statement.creates for it in collected):
             kind, name = map(str.lower, statement.creates)
             # Apps look for SQLite's words.
             words = f"duplicate column name: {name.partition('.')[2]}"

@@ -82,7 +82,7 @@ def read(sql: str) -> Statement:
     if sum(any(token != ";" for token in tokens(piece)) for piece in split(sql)) > 1:
         return Statement(Kind.SEVERAL, sql)
     written = [token for token in tokens(sql) if token != ";"]
-    words = [_in_capitals(token) for token in written]
+    words = [in_capitals(token) for token in written]
     parameters = tuple(dict.fromkeys(it for it in written if is_parameter(it) and it[0] != "?"))
     match words:
         case ["CREATE", what, *_]:
@@ -141,7 +141,7 @@ def tokens(sql: str) -> Iterator[str]:
 
 def names(sql: str) -> set[str]:
     """Every word that could be a name, in capitals."""
-    return {_in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
+    return {in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
 
 
 def is_parameter(token: str) -> bool:
@@ -201,7 +201,7 @@ def _target(words: list[str]) -> str | None:
     return None
 
 
-def _in_capitals(token: str) -> str:
+def in_capitals(token: str) -> str:
     return token.translate(_CAPITALS)
 
 

@@ -274,10 +274,22 @@ class Migrations(RelayCase):
     def test_creating_a_search_that_exists_needs_no_relay(self):
         self.create_twice(SEARCH.replace("label", "label, content = dose") + "CREATE TABLE IF NOT EXISTS main.dose (id PRIMARY KEY)")
 
-    @unittest.expectedFailure
     def test_creating_a_searchs_trigger_that_exists_needs_no_relay(self):
         feed = "BEGIN INSERT INTO found (rowid, label) VALUES (new.id, new.label); END"
         self.create_twice(SEARCH + "CREATE TRIGGER IF NOT EXISTS feed AFTER INSERT ON dose " + feed)
+
+    def test_a_searchs_trigger_exists_until_it_is_dropped_and_stands_for_no_other(self):
+        feed = "CREATE TRIGGER {} AFTER INSERT ON dose BEGIN INSERT INTO found (rowid, label) VALUES (new.id, new.label); END"
+        self.commit(SEARCH.rstrip("; "), feed.format('"Feed"'))
+        self.assertRaisesRegex(dbapi.Error, "already exists", self.ada.execute, feed.format("feed"))
+        self.commit(feed.format("IF NOT EXISTS second"))
+        self.commit("DROP TRIGGER feed")
+        self.commit(feed.format("IF NOT EXISTS feed"))
+        self.commit("DROP TRIGGER second")
+        self.bo.set_online(True)
+        self.bo.sync()
+        self.bo_writes("INSERT INTO dose (id, label) VALUES (7, 'aspirin')")
+        self.assertEqual(self.bo_reads("SELECT rowid FROM found WHERE found MATCH 'aspirin'"), [[7]])
 
     def test_a_failed_change_of_rows_leaves_nothing_of_the_change_before_it(self):
         self.assert_refused("InvalidSql", self.commit, "ALTER TABLE dose RENAME grams TO mg", "UPDATE dose SET grams = 1")

@@ -194,6 +194,11 @@ impl Schema {
         rewrite::without_hidden_columns(sql, self.tables.iter(), stars::Stars::ListedOrRefused)
     }
 
+    /// The names of all its triggers. One that only feeds a search index is not installed, so `sqlite_schema` lacks it.
+    pub fn declared_triggers(&self) -> Vec<String> {
+        SchemaChecker::default().triggers_of(self)
+    }
+
     pub(crate) fn has_triggers(&self) -> bool {
         self.views_and_triggers()
             .any(|it| matches!(it, StepKind::Trigger(_)))

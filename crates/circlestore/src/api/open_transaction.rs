@@ -135,6 +135,12 @@ impl OpenTransaction {
         rehearsal::applied_head(&self.database)
     }
 
+    /// As [`Device::declared_triggers`].
+    #[doc(hidden)]
+    pub fn declared_triggers(&self) -> Vec<String> {
+        rehearsal::declared_triggers(&self.database)
+    }
+
     /// Rolls it back, and [identifies the rows](Device::rows_read) that it began with. It fails as `Busy` if another
     /// handle commits in between.
     #[doc(hidden)]

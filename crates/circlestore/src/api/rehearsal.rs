@@ -16,6 +16,12 @@ impl Device {
         self.lock().read(|database| applied_head(database))
     }
 
+    /// The [triggers](Schema::declared_triggers) of that schema.
+    #[doc(hidden)]
+    pub fn declared_triggers(&self) -> Result<Vec<String>> {
+        self.lock().read(|database| Ok(declared_triggers(database)))
+    }
+
     /// Identifies the store's rows in those of these names that are tables or views.
     #[doc(hidden)]
     pub fn rows_read(&self, names: &[String]) -> Result<Option<RowsRead>> {
@@ -41,4 +47,8 @@ impl Device {
 pub(super) fn applied_head(database: &Database) -> Result<SchemaHead> {
     let anchors = database.rows().originals().anchors()?;
     Ok(anchors.last().map(Anchor::head).unwrap_or_default())
+}
+
+pub(super) fn declared_triggers(database: &Database) -> Vec<String> {
+    (database.rows().schema()).map_or_else(Vec::new, Schema::declared_triggers)
 }

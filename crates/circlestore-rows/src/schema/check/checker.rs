@@ -165,6 +165,12 @@ impl SchemaChecker {
         feeds::plans(&self.take_progress(schema).reader.draft)
     }
 
+    /// The names of a schema's triggers, worked out again from its history.
+    pub(in crate::schema) fn triggers_of(&mut self, schema: &Schema) -> Vec<String> {
+        let triggers = self.take_progress(schema).reader.draft.triggers;
+        triggers.into_iter().map(|it| it.name).collect()
+    }
+
     fn take_progress(&mut self, schema: &Schema) -> Box<CheckedHistory> {
         let history = &schema.history;
         let afresh = || CheckedHistory {
