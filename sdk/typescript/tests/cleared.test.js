@@ -51,6 +51,24 @@ const clearing = (storageTypes) => async (tab) => {
   await session.send("Storage.clearDataForOrigin", { origin: browser.origin, storageTypes });
 };
 
+// Known issue L31.
+test("expected failure: a write that was committed without persistent storage outlasts an eviction", async () => {
+  const tab = await tabWithPendingWrite();
+  assert.equal(await tab.run(() => navigator.storage.persisted()), false);
+  await tab.run(({ device }) => device.close());
+  await clearing("all")(tab);
+  const found = await tab.run(({ sdk }) =>
+    sdk.open("ada").then(
+      (device) => device.query("SELECT body FROM note"),
+      () => [],
+    ),
+  );
+  assert.throws(
+    () => assert.deepEqual(found, [{ body: "before" }], "the write is lost"),
+    /the write is lost/,
+  );
+});
+
 const deleteDatabases = (tab) =>
   tab.run(async () => {
     for (const { name } of await indexedDB.databases())

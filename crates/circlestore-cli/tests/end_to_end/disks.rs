@@ -238,6 +238,20 @@ fn a_changed_value_in_a_plain_folder_is_not_shown_as_data() {
     assert!(!is_shown, "the damage is shown as data");
 }
 
+// Known issue K62.
+#[test]
+#[should_panic(expected = "the folder has the row in the clear")]
+fn a_folder_that_is_given_no_key_has_no_row_in_the_clear() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("dose 10"));
+    let files = std::fs::read_dir(&ada.folder).unwrap();
+    let mut contents = files.filter_map(|it| std::fs::read(it.unwrap().path()).ok());
+    let is_clear = contents.any(|bytes| bytes.windows(7).any(|it| it == b"dose 10"));
+    assert!(!is_clear, "the folder has the row in the clear");
+}
+
 /// Where a page file has the parity of its last blocks.
 const TAIL_PARITY: usize = 8256;
 

@@ -730,6 +730,27 @@ fn a_relay_cannot_number_a_revocation_before_an_epoch_that_a_circles_snapshot_ha
     }
 }
 
+// Known issue K51. The revocation's author had not seen the store's last change, so the relay can put it in that one's place.
+#[test]
+#[should_panic(expected = "it seals with the stolen device's key")]
+fn nor_can_it_by_leaving_out_a_change_that_the_snapshots_signer_had_seen() {
+    let (mut log, [bob, cy, dee], circle) = Log::with_circle();
+    let code = log.link(cy);
+    let stolen = log.join(code).unwrap();
+    let revocation = log.compose(cy, log.revoke_device(stolen)).unwrap();
+    let mut fork = log.clone();
+    log.link(dee);
+    log.change(bob, open(circle)).unwrap();
+    log.snapshot(bob, circle).unwrap();
+    fork.admit(revocation).unwrap();
+
+    let mut victim = fork.rosters;
+    let copy = log.archive.copy(circle.into()).unwrap();
+    let _ = victim.adopt(&copy, log.id(cy), Position::START);
+    let epoch = victim.open_epoch(circle.into(), Rosters::NOW);
+    assert_eq!(epoch, None, "it seals with the stolen device's key");
+}
+
 /// The relay sends the second one as an ordinary entry, and then the true snapshot with its true line.
 #[test]
 fn a_device_that_has_read_a_second_first_entry_takes_no_snapshot_of_the_true_store() {
@@ -1139,8 +1160,8 @@ fn neither_an_admins_suspended_phone_nor_her_paper_key_on_hold_signs_for_a_new_d
     }
 }
 
-#[test]
-fn nor_does_a_revoked_copy_of_a_device_that_an_admin_still_uses() {
+/// Returns the log, the same from before the revocation, Cy and the copy.
+fn with_a_revoked_copy_of_an_admins_device() -> (Log, Log, [usize; 2]) {
     let (mut log, [bob, cy]) = with_two_admins();
     let (copy, original, moved) = (log.party(), log.id(bob), None);
     let proof = Change::copy_proof(log.rosters.id(), &log.keys(copy));
@@ -1156,8 +1177,26 @@ fn nor_does_a_revoked_copy_of_a_device_that_an_admin_still_uses() {
     .unwrap();
     let fork = log.clone();
     log.change(bob, log.revoke_device(copy)).unwrap();
+    (log, fork, [cy, copy])
+}
+
+#[test]
+fn nor_does_a_revoked_copy_of_a_device_that_an_admin_still_uses() {
+    let (log, fork, [cy, copy]) = with_a_revoked_copy_of_an_admins_device();
     let outcome = meet_snapshot(&log, cy, fork, copy);
     assert_eq!(outcome, rejected(Rejection::InviteEnded));
+}
+
+// Known issue K50. A paper key says nothing of the store's roster.
+#[test]
+#[should_panic(expected = "the paper key's device takes it")]
+fn nor_does_that_copy_sign_for_the_device_of_a_paper_key() {
+    let (_, mut fork, [cy, copy]) = with_a_revoked_copy_of_an_admins_device();
+    fork.snapshot(copy, STORE).unwrap();
+    assert!(
+        fork.newcomer(cy).is_err(),
+        "the paper key's device takes it"
+    );
 }
 
 #[test]

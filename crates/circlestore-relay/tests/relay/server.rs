@@ -354,6 +354,26 @@ async fn strangers_who_take_every_place_keep_no_device_out_and_end_no_session() 
     assert!(health.starts_with("HTTP/1.1 200"));
 }
 
+// Known issue K61.
+#[tokio::test]
+#[should_panic(expected = "the device is turned away")]
+async fn nor_do_strangers_who_arrive_during_its_handshake() {
+    let folder = tempdir().unwrap();
+    let relay = with_places(folder.path(), 8).await;
+    let (mut ada, _first) = found(&relay).await;
+    let mut second = Wire::connect(relay.local_addr()).await;
+    let mut strangers = Vec::new();
+    for _ in 0..20 {
+        strangers.push(Wire::connect(relay.local_addr()).await);
+    }
+    ada.reconnecting();
+    let hello = ada.hello(&second.nonce);
+    assert!(
+        second.try_to_send(&hello).await && second.receive().await.is_some(),
+        "the device is turned away"
+    );
+}
+
 #[tokio::test]
 async fn a_connection_over_the_limit_or_too_slow_to_ask_is_dropped() {
     let folder = tempdir().unwrap();

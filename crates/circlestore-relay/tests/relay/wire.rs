@@ -13,7 +13,7 @@ use crate::device::Device;
 
 pub struct Wire<S = tokio::net::TcpStream> {
     pub socket: WebSocketStream<S>,
-    nonce: [u8; 16],
+    pub nonce: [u8; 16],
     flow: FlowReceiver,
 }
 
@@ -45,10 +45,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
     }
 
     pub async fn send(&mut self, message: &ToRelay) {
-        self.socket
-            .send(Message::binary(encode(message)))
-            .await
-            .unwrap();
+        assert!(self.try_to_send(message).await, "the connection has ended");
+    }
+
+    pub async fn try_to_send(&mut self, message: &ToRelay) -> bool {
+        let message = Message::binary(encode(message));
+        self.socket.send(message).await.is_ok()
     }
 
     pub async fn receive(&mut self) -> Option<ToDevice> {

@@ -494,3 +494,59 @@ fn drop_the_first_of_two(mut ward: Ward, ben: circlestore::Device) {
     let found = outcome(&ben, dropped);
     assert_eq!(found, "saved NoVerdict", "a dropped write is applied");
 }
+
+/// Ben's first seven writes lose. The relay gives a receipt for the eighth, and logs the ninth in its place.
+fn drop_one_behind_seven_that_lose(was_in_format_5: bool) -> String {
+    let (mut ward, ben) = Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    take(&ben, 1);
+    ward.stage.sync(&[&ben]);
+    drop(ben);
+    // No library makes writes of format 5 any more. The record ends with where the first of those was made, if any was.
+    let ben = ward.open("ben", |folder| {
+        let mark = "UPDATE circlestore__meta SET value = unhex(hex(substr(value, 1, length(value) - 1)) || '0101')
+                    WHERE name = 'expected writes in store' AND ?";
+        let marked = folder.execute(mark, [was_in_format_5]);
+        assert_eq!(marked, Ok(was_in_format_5.into()));
+    });
+    for bed in 0..7 {
+        let insert = format!("INSERT INTO stock (id) VALUES ('bed {bed}')");
+        run(&ben, &insert);
+        run(&ada, &insert);
+    }
+    let dropped = take(&ben, 100);
+    take(&ben, 1000);
+    let (script, sent) = Script::begin(&ward.stage, &ben, Vec::new());
+    drop(script);
+    ward.stage.sync(&[&ada]);
+    let mut receipts = Vec::new();
+    for (told, logged) in (0..7).map(|it| (it, it)).chain([(7, 8)]) {
+        force(&mut ward.stage, sent[logged].clone());
+        let log = ward.stage.engine.full_records(ada.store());
+        let (stamp, position) = (sent[told].stamp, log.last().unwrap().record.position());
+        receipts.push(EntryReceipt { stamp, position });
+    }
+    ward.forget_receipts();
+    ward.stage.lie = Box::new(move |message| match message {
+        ToDevice::Own(own) => own.clone_from(&receipts),
+        ToDevice::OwnProofs(proofs) => proofs.clear(),
+        _ => {}
+    });
+    let _ = ward.stage.sync_with(&ben, |_, messages| {
+        messages.retain(|message| !matches!(message, ToRelay::Submit { .. }))
+    });
+    outcome(&ben, dropped)
+}
+
+#[test]
+fn nor_does_it_behind_seven_writes_that_lost() {
+    assert_eq!(drop_one_behind_seven_that_lose(false), "saved NoVerdict");
+}
+
+// Known issue K57.
+#[test]
+#[should_panic(expected = "a dropped write is applied")]
+fn nor_does_it_if_those_may_be_in_format_5() {
+    let found = drop_one_behind_seven_that_lose(true);
+    assert_ne!(found, "applied", "a dropped write is applied");
+}

@@ -21,6 +21,7 @@ use tempfile::TempDir;
 
 use crate::{
     mallory::Mallory,
+    resuming::{resume, try_sync},
     script::force,
     stage::{Stage, column, eager, run},
 };
@@ -718,4 +719,50 @@ fn a_member_who_has_replayed_a_log_just_before_its_first_trimming_can_reload() {
         ["5 mg".into()],
         "she cannot load the circle again"
     );
+}
+
+// Known issue K47.
+#[test]
+#[should_panic(expected = "the phone has false rows")]
+fn a_phone_takes_no_false_rows_from_a_lone_keeper() {
+    let mut plot = Plot::with_a_lone_keeper();
+    let ben = plot.newcomer();
+    plot.forge_the_note();
+    plot.publish(&plot.mallory.device.clone());
+    plot.stage.sync(&[&ben]);
+    assert_ne!(dose(&ben), ["50 mg".into()], "the phone has false rows");
+}
+
+// Known issue K53. Only Mallory has the lost write, so the circle resumes from her device.
+#[test]
+#[should_panic(expected = "the member has the source's false row")]
+fn a_source_cannot_alter_a_row_that_no_lost_write_has_touched() {
+    let mut plot = Plot::new(false);
+    let (backup, circle) = (plot.stage.engine.backup(), plot.circle);
+    let lost = format!("INSERT INTO note VALUES ('{circle}', 'pulse', '60')");
+    run(&plot.mallory.device, &lost);
+    plot.stage.sync(&[&plot.mallory.device]);
+    plot.forge_the_note();
+    let (ada, mallory) = (plot.stage.ada.clone(), plot.mallory.device.clone());
+    resume(&mut plot.stage, &backup, &[&mallory]);
+    try_sync(&mut plot.stage, &[&mallory, &ada, &mallory, &ada]);
+    assert_ne!(
+        dose(&ada),
+        ["50 mg".into()],
+        "the member has the source's false row"
+    );
+}
+
+// Known issue K58.
+#[test]
+#[should_panic(expected = "a witness vouches for false times")]
+fn no_witness_vouches_for_a_checkpoint_that_misstates_when_its_writes_were_made() {
+    let mut plot = Plot::new(false);
+    let forgery = "UPDATE circlestore__numbers SET made = made + 86400000 WHERE audience = ?";
+    let forged = file_in(&plot.folder).execute(forgery, [plot.audience.to_string()]);
+    assert_eq!(forged, Ok(1));
+    plot.publish(&plot.mallory.device.clone());
+    assert_eq!(plot.manifests().len(), 1);
+    plot.stage.sync(&[&plot.stage.ada.clone()]);
+    assert_eq!(plot.vouches(), [], "a witness vouches for false times");
 }
