@@ -13,14 +13,15 @@ import datetime
 import os
 import time
 import weakref
-from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from itertools import takewhile
 from typing import Any, Self, Unpack
 
 from . import statements
 from .aio import Folder, Options
 from .blocking import Device
 from .generated.circlestore_uniffi import CirclestoreError
+from .lone_reads import LoneReads
 from .migration import Changes, Done, Migration, Step
 from .statements import Kind, Statement
 from .values import AS_TUPLES
@@ -34,7 +35,7 @@ _FIND_IN_SCHEMA = statements.read(
        UNION ALL SELECT 1 FROM pragma_table_xinfo(substr(?2, 1, instr(?2, '.') - 1))
        WHERE ?1 = 'COLUMN' AND upper(name) = substr(?2, instr(?2, '.') + 1)"""
 )
-_LONE_READS_KEPT = 256
+LEGACY_TRANSACTION_CONTROL = -1
 
 Parameters = Sequence[Any] | Mapping[str, Any]
 
@@ -119,23 +120,28 @@ def TimestampFromTicks(ticks: float) -> Timestamp:
 def connect(
     folder: Folder,
     *,
-    autocommit: bool = False,
+    autocommit: int = LEGACY_TRANSACTION_CONTROL,
     idle_timeout: float = 60,
     migration_timeout: float = 60,
     **options: Unpack[Options],
 ) -> "Connection":
     """Opens the device in a folder, which other connections and processes may use at the same time.
 
-    With `autocommit`, each statement outside BEGIN and COMMIT is a write of its own. An open transaction holds up
+    With `autocommit=True`, each statement outside BEGIN and COMMIT is a write of its own. With `False`, every
+    statement is in a transaction, even a query or a change to the schema. An open transaction holds up
     syncing, so one that is idle for `idle_timeout` seconds is rolled back. A change to the schema waits for its
     verdict, for at most `migration_timeout` seconds. The other options are those of `Device.open`.
     """
-    if autocommit not in (True, False):
-        raise _error("BadArgument", f"autocommit must be True or False, and not {autocommit!r}")
+    _require_a_mode(autocommit)
     try:
         return Connection(Device.open(folder, **options), autocommit, idle_timeout, migration_timeout)
     except CirclestoreError as error:
         raise _error(error.name, error) from error
+
+
+def _require_a_mode(autocommit: object) -> None:
+    if autocommit not in (True, False, LEGACY_TRANSACTION_CONTROL):
+        raise _error("BadArgument", f"autocommit must be True or False, and not {autocommit!r}")
 
 
 class Connection:
@@ -148,9 +154,10 @@ class Connection:
     row_factory: Callable[["Cursor", tuple], Any] | None = None
     """As in `sqlite3`: what new cursors make of each row. `Row` gives access by name."""
 
-    def __init__(self, device: Device, autocommit: bool, idle_timeout: float, migration_timeout: float):
+    def __init__(self, device: Device, autocommit: int, idle_timeout: float, migration_timeout: float):
         """Use `connect`."""
-        self.device, self.autocommit = device, autocommit
+        self.device = device
+        self._autocommits, self._always_begins = autocommit == 1, not autocommit
         self._sql = device._sql
         self._idle_timeout = idle_timeout
         self._migration_timeout = migration_timeout
@@ -161,10 +168,7 @@ class Connection:
         # How many of the migration's steps came before the transaction. `sqlite3` would have committed them.
         self._steps_before = 0
         self._has_begun = False
-        # The latest queries since the last transaction, from which the app may have computed the next one's values.
-        self._lone_reads: deque[str] = deque(maxlen=_LONE_READS_KEPT)
-        # Their rows, from before this connection has synced to send an addition.
-        self._rows_of_lone_reads: Any = None
+        self._lone_reads = LoneReads()
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
@@ -192,6 +196,17 @@ class Connection:
             self.commit()
 
     @property
+    def autocommit(self) -> bool:
+        """As in `sqlite3`, setting it to True commits."""
+        return self._autocommits
+
+    @autocommit.setter
+    def autocommit(self, mode: int) -> None:
+        _require_a_mode(mode)
+        self.isolation_level = None if mode == 1 else ""
+        self._always_begins = not mode
+
+    @property
     def isolation_level(self) -> str | None:
         """As in `sqlite3`, None means `autocommit`, and setting it to that commits."""
         return None if self.autocommit else ""
@@ -200,7 +215,7 @@ class Connection:
     def isolation_level(self, level: str | None) -> None:
         if level is None:
             self.commit()
-        self.autocommit = level is None
+        self._autocommits = level is None
 
     @property
     def in_transaction(self) -> bool:
@@ -247,7 +262,7 @@ class Connection:
         self._require_open()
         if self._migration is not None:
             del self._migration.steps[self._steps_before :]
-            if self._migration.only_adds and not self._is_revising:
+            if self._migration.only_creates and not self._is_revising:
                 self._has_begun = self._has_failed = False
                 return self.commit()
         self._undo()
@@ -269,8 +284,7 @@ class Connection:
         """Forgets the transaction, and returns its open write and its migration."""
         ended, self._transaction, self._migration = (self._transaction, self._migration), None, None
         if self._has_begun:
-            self._lone_reads.clear()
-            self._rows_of_lone_reads = None
+            self._lone_reads = LoneReads()
         self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
         self._steps, self._steps_before, self._savepoints = [], 0, []
         return ended
@@ -315,6 +329,8 @@ class Connection:
             raise _error("BadArgument", "this runs one statement at a time; use executescript")
         if self._has_failed and kind not in (Kind.READ, Kind.SCHEMA, Kind.ROLLBACK):
             self._require_no_failure()
+        if self._always_begins and not self._autocommits and kind in (Kind.READ, Kind.WRITE, Kind.SCHEMA, Kind.SAVEPOINT):
+            self._begin_explicitly(is_immediate=False)
         if kind is Kind.READ or kind is Kind.WRITE:
             return self._run_on_rows(statement, values)
         if kind is Kind.SCHEMA:
@@ -354,8 +370,7 @@ class Connection:
         elif is_read and is_alone:
             done = self._sql.query(statement.sql, values, AS_TUPLES)
             if not statement.reads_schema:
-                self._lone_reads.append(statement.sql)
-                self._rows_of_lone_reads = None
+                self._lone_reads.add(statement.sql, values, done[1])
         else:
             done = self._run_in_write(statement, values, is_alone)
         if self._migration is None and not statement.reads_schema and (self._has_begun or self._is_revising):
@@ -429,7 +444,8 @@ class Connection:
             if not marks and self._ends_with_savepoint:
                 self.commit()
         else:
-            del self._steps[marks[-1][1] :]
+            undone = slice(marks[-1][1], None)
+            self._steps[undone] = list(takewhile(lambda it: it.statement.kind is Kind.READ, self._steps[undone]))
             if self._migration is not None:
                 self._migration.end_rehearsal()
 
@@ -487,8 +503,6 @@ class Connection:
         if self._migration is None:
             migration = Migration(self.device, self._schema_seen or self._schema_head(), self._idle_timeout)
             migration.adopt(self._steps, self._transaction, self._lone_reads)
-            migration.rows_at_start = self._rows_of_lone_reads or migration.rows_at_start
-            self._rows_of_lone_reads = migration.rows_at_start
             self._transaction, self._migration, self._steps = None, migration, migration.steps
         return self._migration
 
@@ -499,6 +513,8 @@ class Connection:
 
     def _send(self, migration: Migration) -> None:
         self._schema_seen = None
+        if not migration.only_adds:
+            self._lone_reads = LoneReads()
         self.last_write = migration.send(self._migration_timeout)
         # A pool's other connections serve the same program, which knows of its own migration.
         for other in list(_connections):
@@ -528,12 +544,14 @@ class Cursor:
     """The result of the latest statement, which is read whole when the statement runs."""
 
     arraysize = 1
-    lastrowid: int | None = None
     _columns: Sequence[str] = ()
     _rows: Iterable[Any] = iter(())
     _rowcount = -1
     # What that is the sum of, in a transaction that is still open.
     _changes: Sequence[Changes] = ()
+    _lastrowid: int | None = None
+    # Those of its insert, if that was in a transaction.
+    _insert: Sequence[Changes] = ()
     _is_closed = False
 
     def __init__(self, connection: Connection):
@@ -550,6 +568,13 @@ class Cursor:
         for it in self._changes:
             it.is_read = True
         return self._rowcount
+
+    @property
+    def lastrowid(self) -> int | None:
+        """None if a migration has given the row another. One that would do so after this has been read is refused."""
+        for it in self._insert:
+            it.is_rowid_read = True
+        return None if any(it.is_rowid_replaced for it in self._insert) else self._lastrowid
 
     def execute(self, sql: str, parameters: Parameters = ()) -> Self:
         return self._execute(statements.read(sql), parameters)
@@ -578,7 +603,7 @@ class Cursor:
         if statement.kind is Kind.WRITE:
             self._rowcount, self._changes = changes, [it.changes for it in self.connection._steps[-1:]]
         if rowid is not None:
-            self.lastrowid = rowid
+            self._lastrowid, self._insert = rowid, self._changes
         return self
 
     def executemany(self, sql: str, many: Iterable[Parameters]) -> Self:
@@ -593,12 +618,16 @@ class Cursor:
     def executescript(self, script: str) -> Self:
         """Commits, and runs each statement. As in `sqlite3`, only the script's own BEGIN leaves any to roll back."""
         connection = self.connection
-        connection.commit()
         script = [statements.read(sql) for sql in statements.split(script)]
+        if connection._always_begins and not connection.autocommit:
+            for statement in script:
+                self._execute(statement, ())
+            return self
+        connection.commit()
         # A script that alters what is there stands or falls as a whole, whatever the connection's mode.
         is_revision = any(it.kind is Kind.SCHEMA and not it.only_adds for it in script)
-        modes = connection.autocommit, connection._is_revising
-        connection.autocommit, connection._is_revising = False, is_revision
+        modes = connection._autocommits, connection._always_begins, connection._is_revising
+        connection._autocommits, connection._always_begins, connection._is_revising = False, False, is_revision
         try:
             for statement in script:
                 if statement.kind is Kind.ROLLBACK and not connection._is_explicit:
@@ -613,7 +642,7 @@ class Cursor:
                 connection._undo() if is_revision else connection.rollback()
             raise
         finally:
-            connection.autocommit, connection._is_revising = modes
+            connection._autocommits, connection._always_begins, connection._is_revising = modes
         return self
 
     def fetchone(self) -> Any:

@@ -4,7 +4,6 @@ Until then the app's statements run in a rehearsal: a transaction of the device 
 have been applied, and which is never committed.
 """
 
-import marshal
 import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
@@ -18,7 +17,8 @@ from . import statements
 from .blocking import Device
 from .delete_actions import DeleteActions, deletes
 from .generated.circlestore_uniffi import CirclestoreError
-from .migration_text import RowChange, row_change
+from .lone_reads import LoneReads, answer_of
+from .migration_text import RowChange, quoted, row_change
 from .statements import Kind, Statement
 from .values import AS_TUPLES
 
@@ -35,10 +35,12 @@ Done = tuple[Sequence[str], list[tuple[Any, ...]], int, int | None]
 
 @dataclass(slots=True)
 class Changes:
-    """How many rows a statement has changed, and whether the app has read that as its `rowcount`."""
+    """What a cursor tells of the rows that a statement has changed, and what the app has asked for."""
 
     number: int
     is_read: bool = False
+    is_rowid_read: bool = False
+    is_rowid_replaced: bool = False
 
 
 class Step(NamedTuple):
@@ -69,8 +71,7 @@ class Step(NamedTuple):
     @classmethod
     def of(cls, statement: Statement, values: Sequence[Any], done: Done) -> "Step":
         _, rows, changes, rowid = done
-        # Later versions of the encoding depend on which values are the same object.
-        return cls(statement, Changes(changes), values, hash(marshal.dumps(rows, 2)) if rows else None, rowid)
+        return cls(statement, Changes(changes), values, answer_of(rows), rowid)
 
 
 class Migration:
@@ -86,18 +87,24 @@ class Migration:
         self._rehearsal: Any = None
         # The names in the queries that came before the transaction, and the rows that they had when it began.
         self._names_read_before: list[str] = []
-        self.rows_at_start: Any = None
+        self._rows_at_start: Any = None
+        self._stale_names: set[str] = set()
 
     @property
     def only_adds(self) -> bool:
         """Whether it changes no row, and takes nothing from the schema."""
         return all(it.statement.only_adds or it.statement.kind is Kind.READ for it in self.steps)
 
+    @property
+    def only_creates(self) -> bool:
+        """The same, but a new table may have a query's rows."""
+        return all(it.statement.only_adds or it.statement.creates or it.statement.kind is Kind.READ for it in self.steps)
+
     def is_filled_by(self, statement: Statement) -> bool:
         """Whether that is the backfill of a column that it adds, or the copy into a table that it creates."""
         return any(it.statement.added in statement.fills for it in self.steps if it.statement.added)
 
-    def adopt(self, steps: list[Step], transaction: Any, earlier_reads: Iterable[str]) -> None:
+    def adopt(self, steps: list[Step], transaction: Any, earlier_reads: LoneReads) -> None:
         """Takes over what has run in an ordinary transaction, if one is open, and rolls that back."""
         renumbered: set[str | None] = set()
         for step in steps:
@@ -110,7 +117,8 @@ class Migration:
             self.steps.append(step)
         self._names_read_before = _names_in(earlier_reads)
         rows_at_start = transaction.roll_back_to_rows if transaction else self._device._sql.rows_read
-        self.rows_at_start = rows_at_start(self._names_read_before)
+        earlier_reads.settle(rows_at_start(self._names_read_before), self._query_device)
+        self._rows_at_start, self._stale_names = earlier_reads.rows, set(_names_in(earlier_reads.stale))
 
     def change_schema(self, statement: Statement) -> None:
         """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
@@ -161,6 +169,8 @@ class Migration:
             self.schema = self._device._sql.schema_head()
         read = self._require_fresh_reads()
         self._require_same_delete_actions()
+        for step in self.steps:
+            step.changes.is_rowid_replaced = bool(step.change and step.change.loses_rowid)
         write: str = self._device._sql.migrate_from(script, self.schema, read)
         while self._sync_until(deadline) is not None and not self._is_decided(write):
             if time.monotonic() >= deadline:
@@ -176,10 +186,12 @@ class Migration:
 
     def _script(self) -> str:
         pieces: list[str | RowChange] = []
-        # The app has been told these as `lastrowid`, and the migration will not keep them.
+        # The app may have learned these, and the migration will not keep them.
         passing_keys: set[str] = set()
-        for statement, _, _, _, rowid, change in self.steps:
+        for statement, changes, _, _, rowid, change in self.steps:
             if change and not passing_keys.isdisjoint(statements.tokens(" ".join(change.tokens))):
+                raise _keys_were_seen()
+            if change and change.loses_rowid and changes.is_rowid_read:
                 raise _keys_were_seen()
             if change and change.loses_rowid:
                 passing_keys.add(str(rowid))
@@ -203,22 +215,42 @@ class Migration:
     def _require_fresh_reads(self) -> Any:
         """The app may have computed its changes from rows that have changed since. Returns those that it rests on."""
         telling = self.steps[: self._end_of_telling_reads()]
-        earlier = self._names_read_before if self._may_replace_what_it_drops() else []
+        at_stake = self._earlier_names_at_stake()
+        earlier = self._names_read_before if at_stake else []
         # This comes first, so that no write can arrive unnoticed after the comparisons.
         read = self._device._sql.rows_read(earlier + _names_in(it.statement.sql for it in telling))
-        if earlier and self._device._sql.rows_read(earlier) != self.rows_at_start:
+        if at_stake & self._stale_names or earlier and self._device._sql.rows_read(earlier) != self._rows_at_start:
             raise _read_is_stale()
         with self._begun_again() as again:
+            alike: set[str | None] = set()
             for step in telling:
-                if step.is_contradicted_by(again._repeat(step)):
+                if step.change and step.change.displaces and again._has_row(step.statement.table, step.rowid):
+                    raise CirclestoreError.Busy("another write has taken a key that this migration made; run it again")
+                repeated = again._repeat(step)
+                if step.statement.kind is not Kind.READ:
+                    alike = again._tables_of_a_whole_copy(repeated)
+                if step.is_contradicted_by(repeated) and statements.counted(step.statement) not in alike:
                     raise _read_is_stale()
         return read
 
-    def _may_replace_what_it_drops(self) -> bool:
-        """Whether it takes something from the schema, and also writes values of the app's own."""
+    def _has_row(self, table: str | None, rowid: int | None) -> bool:
+        return bool(self._query(f"SELECT 1 FROM {quoted(table or '')} WHERE rowid = ?", [rowid]))
+
+    def _tables_of_a_whole_copy(self, step: Step) -> set[str | None]:
+        """Its source and its target, if it has taken every row. An app counts those only to see that they agree."""
+        source = statements.source(step.statement) if step.statement.copies else None
+        if source is None or self._query(f"SELECT count(*) FROM {quoted(source)}", ()) != [(step.changes.number,)]:
+            return set()
+        return {source, step.statement.table}
+
+    def _earlier_names_at_stake(self) -> set[str]:
+        """Those whose rows it may erase on the strength of a query from before the transaction."""
         changes = [it for it in self.steps if it.change and not it.statement.is_bookkeeping]
-        drops = any(it.statement.kind is Kind.SCHEMA and not it.statement.only_adds for it in self.steps)
-        return drops and any(it.values or not it.statement.fills for it in changes)
+        takes = [it.statement for it in self.steps if it.statement.kind is Kind.SCHEMA and not it.statement.only_adds]
+        if takes and any(it.values or not it.statement.fills for it in changes):
+            return set(self._names_read_before)
+        copied = {statements.source(it.statement) for it in changes if it.statement.copies}
+        return {it.drops_from for it in takes if it.drops_from and it.drops_from not in copied} & {*self._names_read_before}
 
     def _require_same_delete_actions(self) -> None:
         """Compares each run of changes, made one by one, with the migration up to there."""
@@ -251,6 +283,10 @@ class Migration:
         self.rehearse()
         return _query(self._rehearsal, sql, values)
 
+    def _query_device(self, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
+        rows: list[tuple[Any, ...]] = self._device._sql.query(sql, values, AS_TUPLES)[1]
+        return rows
+
     @contextmanager
     def _begun_again(self) -> Iterator["Migration"]:
         again = Migration(self._device, self.schema, self._idle_timeout)
@@ -260,20 +296,17 @@ class Migration:
             again.end_rehearsal()
 
     def _end_of_telling_reads(self) -> int:
-        """Past the last read that can have decided what is changed or dropped. A look at a rebuild's copy cannot."""
-        end = after_any_read = after_other_read = 0
-        has_just_copied = False
+        """Past the last read that can have decided what is changed or dropped."""
+        end = after_read = 0
         for at, step in enumerate(self.steps):
             statement = step.statement
             if not (statement.kind is Kind.READ or statement.only_adds or statement.is_bookkeeping):
-                end = max(end, after_any_read if statement.kind is Kind.WRITE else after_other_read)
-                has_just_copied = statement.copies
-            # An app may keep a change only because of its count.
-            if step.is_counted:
+                end = max(end, after_read)
+            # An app may keep a change only because of its count. And a key that was made rests on its being free.
+            if step.is_counted or step.change and step.change.displaces:
                 end = at + 1
             if step.reads:
-                after_any_read = at + 1
-                after_other_read = after_other_read if has_just_copied else at + 1
+                after_read = at + 1
         return end
 
     def _sync_until(self, deadline: float) -> CirclestoreError | None:

@@ -41,6 +41,8 @@ class RowChange(NamedTuple):
     """Whether its last row has a lasting rowid, which will be another than the app was told."""
     returning: list[str]
     """Its RETURNING clause, if that can show the app rows which were there before."""
+    displaces: bool
+    """Whether it has a key that the device made for it, and would not fail if another row had taken that."""
 
     def merged_with(self, later: "RowChange") -> "RowChange | None":
         """One insert for both, since a store's migrations may have only so many statements in all."""
@@ -60,17 +62,43 @@ def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, q
     tokens = _with_values(tokens, values)
     end = find(tokens, "RETURNING") or len(tokens)
     tokens, returning = tokens[:end], tokens[end:]
-    makes_keys = has_hidden_key = False
+    makes_keys = has_hidden_key = displaces = False
     if rowid is not None:
         columns = query(_COLUMNS, [statement.table])
         has_hidden_key = not query(_DECLARED_KEY, [statement.table])
         if key := next((name for name, is_key in columns if is_key), None):
-            makes_keys = not _give_key(tokens, _values_at(tokens), [name for name, _ in columns], key, rowid)
+            names = [name for name, _ in columns]
+            displaces = _yields(tokens) and _leaves_its_key_out(tokens, names, key)
+            makes_keys = not _give_key(tokens, _values_at(tokens), names, key, rowid)
     tokens = list(statements.tokens(" ".join(tokens)))
     rows_at = _plain_rows_at(tokens)
     returning = returning if rows_at is None else []
     rows_at = None if statement.comments else rows_at
-    return RowChange([*statement.comments, *tokens], rows_at, makes_keys, makes_keys or has_hidden_key, returning)
+    tokens, loses_rowid = [*statement.comments, *tokens], makes_keys or has_hidden_key
+    return RowChange(tokens, rows_at, makes_keys, loses_rowid, returning, displaces and not makes_keys)
+
+
+def _yields(tokens: list[str]) -> bool:
+    """Whether an insert says what to do about a row that is in its way."""
+    return any(find(tokens, word) is not None for word in ("REPLACE", "IGNORE", "CONFLICT"))
+
+
+def _leaves_its_key_out(tokens: list[str], columns: list[str], key: str) -> bool:
+    """Whether an insert of a list of values gives its first row no key."""
+    values_at = _values_at(tokens)
+    if values_at is None or tokens[values_at - 1].upper() == "DEFAULT":
+        return values_at is not None
+    _, place = _key_among_columns(tokens, values_at, columns, key)
+    return place is None or tokens[_items(tokens, values_at + 1)[place].start].upper() == "NULL"
+
+
+def _key_among_columns(tokens: list[str], source: int, columns: list[str], key: str) -> tuple[int | None, int | None]:
+    """Where an insert's list of columns begins, and the key's place among those that it fills."""
+    into = find(tokens, "INTO") or 0
+    names_at = next((at for at in outermost(tokens) if tokens[at] == "(" and into < at < source), None)
+    if names_at is not None:
+        columns = [statements.unquoted(tokens[it.start]) for it in _items(tokens, names_at)]
+    return names_at, next((at for at, name in enumerate(columns) if name.upper() == key.upper()), None)
 
 
 def has_circles_rows(table: str | None, query: Query) -> bool:
@@ -163,12 +191,9 @@ def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key:
     if values_at is not None and tokens[values_at - 1].upper() == "DEFAULT":
         tokens[values_at - 1 : values_at + 1] = [f"({quoted(key)})", "VALUES", f"({rowid})"]
         return True
-    into, source = find(tokens, "INTO") or 0, values_at or find(tokens, "SELECT") or len(tokens)
+    source = values_at or find(tokens, "SELECT") or len(tokens)
     lists = [at for at in outermost(tokens) if tokens[at] == "("]
-    names_at = next((at for at in lists if into < at < source), None)
-    if names_at is not None:
-        columns = [statements.unquoted(tokens[it.start]) for it in _items(tokens, names_at)]
-    place = next((at for at, name in enumerate(columns) if name.upper() == key.upper()), None)
+    names_at, place = _key_among_columns(tokens, source, columns, key)
     if values_at is None:
         starts = [source + 1, *(at + 1 for at in outermost(tokens) if at > source and tokens[at] == ",")]
         return place is not None and not any(tokens[at].upper() == "NULL" for at in starts[place : place + 1])

@@ -103,7 +103,7 @@ class CirclestoreDialect(SQLiteDialect):
         return "SERIALIZABLE"
 
     def set_isolation_level(self, dbapi_connection, level):
-        dbapi_connection.autocommit = level == "AUTOCOMMIT"
+        dbapi_connection.isolation_level = None if level == "AUTOCOMMIT" else ""
 
     def detect_autocommit_setting(self, dbapi_connection):
         return dbapi_connection.autocommit

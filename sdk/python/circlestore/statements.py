@@ -63,6 +63,8 @@ class Statement(NamedTuple):
     unless_exists: bool = False
     only_adds: bool = False
     """Whether it changes the schema, but neither copies nor alters anything that is there."""
+    drops_from: str | None = None
+    """The table that it drops, or drops a column of, in capitals."""
     added: str | None = None
     """The table or the column that it adds, in capitals."""
     copies: bool = False
@@ -95,6 +97,8 @@ def read(sql: str) -> Statement:
         case ["ALTER", "TABLE", to, "ADD", first, *rest] | ["ALTER", "TABLE", _, ".", to, "ADD", first, *rest]:
             added = unquoted(rest[0] if first == "COLUMN" and rest else first)
             return Statement(Kind.SCHEMA, sql, creates=("COLUMN", f"{unquoted(to)}.{added}"), only_adds=True, added=added)
+        case ["DROP", "TABLE", *_, name] | ["ALTER", "TABLE", name, "DROP", *_] | ["ALTER", "TABLE", _, ".", name, "DROP", *_]:
+            return Statement(Kind.SCHEMA, sql, drops_from=unquoted(name))
         case ["ALTER" | "DROP", *_]:
             return Statement(Kind.SCHEMA, sql)
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
@@ -142,6 +146,26 @@ def tokens(sql: str) -> Iterator[str]:
 def names(sql: str) -> set[str]:
     """Every word that could be a name, in capitals."""
     return {in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
+
+
+def source(statement: Statement) -> str | None:
+    """The table that it selects from, in capitals, if it names one and ends there."""
+    match _words(statement):
+        case [*_, "FROM", name] as words if words.count("SELECT") == 1:
+            return unquoted(name)
+    return None
+
+
+def counted(statement: Statement) -> str | None:
+    """The table whose rows it counts, in capitals, if it does nothing else."""
+    match _words(statement):
+        case ["SELECT", "COUNT", "(", "*", ")", "FROM", name] | ["SELECT", "COUNT", "(", "*", ")", "AS", _, "FROM", name]:
+            return unquoted(name)
+    return None
+
+
+def _words(statement: Statement) -> list[str]:
+    return [in_capitals(token) for token in tokens(statement.sql) if token != ";"]
 
 
 def is_parameter(token: str) -> bool:

@@ -167,8 +167,8 @@ class DbApi(RelayCase):
                     connection.execute(sql.replace("+", "INSERT INTO item SELECT count(*), 0 FROM item"))
                 yield connection.in_transaction, connection.execute("SELECT count(*) FROM item").fetchall()
 
-        for autocommit in True, False:
-            plain = sqlite3.connect(":memory:", isolation_level=None if autocommit else "")
+        for autocommit in True, dbapi.LEGACY_TRANSACTION_CONTROL:
+            plain = sqlite3.connect(":memory:", isolation_level=None if autocommit is True else "")
             plain.execute("CREATE TABLE item (name TEXT PRIMARY KEY, value BLOB)")
             connection = self.connect(autocommit=autocommit)
             connection.executescript("DELETE FROM item")
@@ -201,6 +201,36 @@ class DbApi(RelayCase):
         connection.execute(ADD, ["masks", 1])
         connection.close()
         self.assertEqual(self.connect().execute("SELECT count(*) FROM item").fetchone(), (2,))
+
+    def test_turning_autocommit_on_commits(self):
+        connection = self.connect()
+        connection.execute(ADD, ["gloves", 1])
+        connection.autocommit = True
+        connection.execute(ADD, ["masks", 1])
+        connection.close()
+        self.assertEqual(self.connect().execute("SELECT count(*) FROM item").fetchone(), (2,))
+
+    def test_with_autocommit_false_queries_scripts_and_changes_to_the_schema_are_in_a_transaction(self):
+        connection, other = self.connect(autocommit=False), self.connect(autocommit=True)
+        connection.execute("SELECT * FROM item")
+        other.execute(ADD, ["gloves", 1])
+        with self.assertRaises(dbapi.OperationalError) as raised:
+            connection.execute(ADD, ["masks", 1])
+        self.assertEqual(raised.exception.name, "Busy")
+        connection.rollback()
+        for run, sql in (connection.execute, "DROP TABLE item"), (connection.executescript, "DELETE FROM item"):
+            run(sql)
+            connection.rollback()
+            self.assertEqual(other.execute("SELECT name FROM item").fetchall(), [("gloves",)])
+
+    def test_a_rollback_keeps_a_table_that_was_made_from_a_query_before_the_transaction(self):
+        connection = self.connect()
+        with connection:
+            connection.execute(ADD, ["gloves", 1])
+        connection.execute("CREATE TABLE archive AS SELECT * FROM item")
+        with self.assertRaises(dbapi.IntegrityError), connection:
+            connection.execute(ADD, ["gloves", 2])
+        self.assertEqual(connection.execute("SELECT name FROM archive").fetchall(), [("gloves",)])
 
     def test_autocommit_must_be_true_or_false(self):
         self.assertRaises(dbapi.ProgrammingError, self.connect, autocommit="no")
@@ -250,7 +280,7 @@ class DbApi(RelayCase):
         self.assertEqual(self.connect().execute("SELECT * FROM dropped, kept").fetchall(), [])
 
     def test_a_write_and_a_later_change_to_the_schema_are_kept_or_undone_together(self):
-        for autocommit in True, False:
+        for autocommit in True, dbapi.LEGACY_TRANSACTION_CONTROL:
             connection = self.connect(autocommit=autocommit)
             for end, rows in (connection.rollback, []), (connection.commit, [("gloves", 1, None)]):
                 connection.executescript("DELETE FROM item; BEGIN; INSERT INTO item (name, value) VALUES ('gloves', 1)")

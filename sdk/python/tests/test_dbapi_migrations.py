@@ -176,6 +176,56 @@ class Migrations(RelayCase):
             self.commit("SELECT grams FROM dose", *conversion, "ALTER TABLE dose DROP grams")
         self.assertEqual((raised.exception.name, self.bo_reads("SELECT grams FROM dose")), ("Busy", [[3]]))
 
+    def test_a_read_that_syncing_overtook_before_the_migration_began_is_stale(self):
+        self.ada.execute("SELECT grams FROM dose WHERE id = ?", [1])
+        for name in range(300):
+            self.ada.execute("SELECT * FROM named WHERE name = ?", [name])
+        self.bo_writes("UPDATE dose SET grams = 3")
+        self.ada.device.sync()
+        self.assert_refused("Busy", self.commit, "UPDATE dose SET label = '2 g' WHERE id = 1", "ALTER TABLE dose DROP grams")
+
+    def test_a_table_that_was_found_empty_is_not_dropped_with_a_row_that_has_come_since(self):
+        self.bo_writes("INSERT INTO named VALUES ('new')")
+        self.assertEqual(self.ada.execute("SELECT count(*) FROM named").fetchone(), (0,))
+        self.assert_refused("Busy", self.commit, "DROP TABLE named")
+        self.commit("DROP TABLE named")
+
+    def test_a_read_outlasts_its_savepoint(self):
+        self.bo_writes("UPDATE dose SET grams = 3")
+        read = "BEGIN", "SAVEPOINT a", "SELECT grams FROM dose", "ROLLBACK TO a", "RELEASE a"
+        self.assert_refused("Busy", self.commit, *read, "ALTER TABLE dose DROP grams")
+
+    @unittest.expectedFailure
+    def test_the_first_of_very_many_lookups_is_checked_too(self):
+        """See journal/bugs/adapters-1-a-read-that-syncing-overtook.md."""
+        for key in range(1, 300):
+            self.ada.execute("SELECT grams FROM dose WHERE id = ?", [key])
+        self.bo_writes("UPDATE dose SET grams = 3")
+        self.ada.device.sync()
+        self.assert_refused("Busy", self.commit, "UPDATE dose SET label = '2 g' WHERE id = 1", "ALTER TABLE dose DROP grams")
+
+    def test_a_check_after_a_copy_is_repeated_if_the_copy_leaves_a_row_behind(self):
+        for key, check in enumerate(("SELECT count(*) FROM dose", "SELECT id FROM dose EXCEPT SELECT id FROM new"), 2):
+            self.bo_writes(f"INSERT INTO dose VALUES ({key}, NULL, 'night')")
+            self.assert_refused("Busy", self.commit, "BEGIN", *REBUILD[:2], check, *REBUILD[3:])
+
+    def test_a_migration_replaces_no_row_that_has_taken_one_of_its_keys(self):
+        key = self.ada.execute("INSERT OR REPLACE INTO dose (grams) VALUES (7)").lastrowid
+        self.ada.execute("CREATE INDEX i ON dose (label)")
+        self.bo_writes(f"INSERT INTO dose VALUES ({key}, 5, 'night')")
+        self.assert_refused("Busy", self.ada.commit)
+        replace = "INSERT OR REPLACE INTO dose (id, grams) VALUES (1, 8)", "INSERT OR IGNORE INTO dose VALUES (NULL, 9, '')"
+        self.commit(*replace, "CREATE INDEX i ON dose (label)")
+        self.assertEqual(self.bo_reads("SELECT grams FROM dose ORDER BY 1"), [[5], [8], [9]])
+
+    def test_no_app_gets_a_rowid_that_the_migration_replaces(self):
+        insert, index = "INSERT INTO dose (grams) SELECT 1", "CREATE INDEX i ON dose (label)"
+        self.assertIsNotNone(self.ada.execute(insert).lastrowid)
+        self.assert_refused("SqlNotAllowed", self.commit, index)
+        cursor = self.ada.execute(insert)
+        self.commit(index)
+        self.assertIsNone(cursor.lastrowid)
+
     def test_rows_that_a_delete_has_returned_count_as_read(self):
         self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
         self.ada.executescript("BEGIN; CREATE TABLE archive (id INTEGER PRIMARY KEY)")
