@@ -75,10 +75,11 @@ class Connection implements DatabaseConnection {
 
   async end(commit: boolean): Promise<void> {
     const open = this.#open;
-    this.#open = undefined;
     if (commit) open?.commit();
     else open?.rollBack();
+    // After a failed commit, statements and further commits must fail too, until the rollback.
     await (commit ? open?.ended : open?.ended.catch(() => {}));
+    this.#open = undefined;
   }
 
   async executeQuery<R>({ sql, parameters }: CompiledQuery): Promise<QueryResult<R>> {

@@ -68,3 +68,17 @@ test("rolling back to a savepoint leaves the rest of the transaction", async () 
   const found = await names();
   assert.deepEqual([state, found.includes("kept"), found.includes("undone")], ["applied", true, false]);
 });
+
+test("after a failed commit, statements and commits fail until the rollback", async () => {
+  const driver = new CirclestoreDialect(device).createDriver();
+  const connection = await driver.acquireConnection();
+  const run = (sql) => connection.executeQuery({ sql, parameters: [] });
+  const add = "INSERT INTO supply VALUES ('half', 1)";
+  await driver.beginTransaction(connection);
+  await run(`INSERT INTO note (circle, author) VALUES ('${"00".repeat(16)}', 'Ada')`);
+  await assert.rejects(driver.commitTransaction(connection), { name: "NotAMember" });
+  await assert.rejects(run(add), { name: "RolledBack" });
+  await assert.rejects(driver.commitTransaction(connection), { name: "NotAMember" });
+  await driver.rollbackTransaction(connection);
+  assert.equal((await run(add)).numAffectedRows, 1n);
+});
