@@ -166,6 +166,27 @@ fn a_migration_may_name_a_new_file_or_one_of_the_stores_and_not_a_circles() {
 }
 
 #[test]
+fn a_migration_names_a_file_in_a_blob_too() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let ben = ada.invite("ben");
+    let [private, logo] = [&b"photo"[..], b"logo"].map(|it| put(&site, &ada, it));
+    record(&ada, &ada.circle("team", &[]), &private);
+    let brand = |file: &str| {
+        let blob = data_encoding::HEXLOWER.encode(format!(r#"{{"logo": "{file}"}}"#).as_bytes());
+        let sql = format!(
+            "CREATE TABLE brand (logo BLOB PRIMARY KEY); INSERT INTO brand VALUES (x'{blob}')"
+        );
+        ada.run(&["migrate", &site.file("m.sql", sql)])
+    };
+    assert_eq!(brand(&private).error(), "FileNotShared");
+    brand(&logo).ok();
+    ada.sync();
+    assert_reads(&ben, &logo, b"logo");
+}
+
+#[test]
 fn a_source_claims_the_files_of_the_rows_that_it_brings_back_unless_they_were_unshared() {
     let site = Site::new();
     let mut relay = site.relay();

@@ -50,8 +50,8 @@ pub(in crate::storage) fn note_write(
 /// Notes the files of the migration that is queued next. Everyone in the store reads its text, so it may name only new
 /// files of this device's, and those that the store's rows name already.
 pub(crate) fn note_migration(database: &Database, ddl: &str) -> Result<()> {
-    let mut audiences =
-        BTreeMap::from_iter(FileReference::all_in(ddl).map(|it| (it.id(), Vec::new())));
+    let files = naming_rows::references_in_sql(ddl);
+    let mut audiences = BTreeMap::from_iter(files.iter().map(|it| (it.id(), Vec::new())));
     if audiences.is_empty() {
         return Ok(());
     }
@@ -64,7 +64,7 @@ pub(crate) fn note_migration(database: &Database, ddl: &str) -> Result<()> {
     let seq = database.outbox().last_seq() + 1;
     let is_the_stores = "slot IN (SELECT slot FROM circlestore__file_audiences WHERE audience = 'store'
                          UNION ALL SELECT slot FROM circlestore__file_mentions WHERE audience = 'store')";
-    for file in FileReference::all_in(ddl) {
+    for file in files {
         let (slot, named_in) = (keep_reference(database, &file)?, &audiences[&file.id()]);
         if named_in.is_empty() && is_unnamed_before(database, slot, seq)? {
             add(database, (seq, slot), Audience::Store, false)?;

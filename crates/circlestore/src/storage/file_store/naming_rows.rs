@@ -2,6 +2,7 @@
 
 use circlestore_protocol::{Audience, Position, file::FileReference};
 use circlestore_rows::{OpenedPart, RowChange, Value, schema::quote};
+use data_encoding::HEXLOWER_PERMISSIVE;
 
 use crate::{
     Result,
@@ -15,6 +16,18 @@ fn references_in(value: &[u8]) -> impl Iterator<Item = FileReference> {
     let rest = &value[start.unwrap_or(value.len())..];
     rest.utf8_chunks()
         .flat_map(|it| FileReference::all_in(it.valid()))
+}
+
+/// The references in a migration's text, and in the blobs that it spells.
+pub(super) fn references_in_sql(sql: &str) -> Vec<FileReference> {
+    let mut found = Vec::from_iter(FileReference::all_in(sql));
+    for blob in sql
+        .split('\'')
+        .filter_map(|it| HEXLOWER_PERMISSIVE.decode(it.as_bytes()).ok())
+    {
+        found.extend(references_in(&blob));
+    }
+    found
 }
 
 /// The references in the values that a write's part inserts or sets.
