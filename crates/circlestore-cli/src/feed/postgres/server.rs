@@ -28,6 +28,7 @@ use crate::{CommandFailure, Result, signals::StopSignal};
 /// - A step that the server cuts short would only be tried again.
 /// - Values are converted through their text.
 /// - A young table's statistics favour scans, and every statement here has an index.
+/// - A policy that applies to this role must fail a statement, and not hide rows from it.
 /// - A client that has vanished must soon give up its lock.
 const BEGIN: &str = "
     BEGIN ISOLATION LEVEL READ COMMITTED;
@@ -35,7 +36,7 @@ const BEGIN: &str = "
     SELECT set_config('transaction_timeout', '0', true) WHERE current_setting('transaction_timeout', true) <> '0';
     SELECT set_config('synchronous_commit', 'local', true) WHERE current_setting('synchronous_commit') = 'off';
     SET LOCAL bytea_output = hex; SET LOCAL extra_float_digits = 3; SET LOCAL standard_conforming_strings = on;
-    SET LOCAL enable_seqscan = off; SET LOCAL jit = off;
+    SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL row_security = off;
     SET LOCAL tcp_keepalives_idle = 10; SET LOCAL tcp_keepalives_interval = 5; SET LOCAL tcp_keepalives_count = 3";
 /// A condition on `pg_stat_activity` that only the present session of this server meets.
 const THIS_SESSION: &str =

@@ -13,6 +13,7 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         a_change_of_type_waits_for_a_report,
         a_step_outlasts_a_timeout_and_stops_if_it_keeps_failing,
         a_suspension_empties_the_copy,
+        forced_row_security_stops_the_copy_and_keeps_no_deleted_row,
         a_replaced_column_keeps_its_unique_index_and_no_swap_cascades,
         a_row_that_is_too_large_is_kept_apart,
         no_replacement_cascades_into_another_table,
@@ -193,6 +194,21 @@ fn a_suspension_empties_the_copy(target: &Target) {
     agency.ada.sync();
     agency.ada.change(&["revoke", "ben"]);
     assert_eq!(target.once(&agency.ben).error(), "Suspended");
+    assert_eq!(target.rows(ALL_ROWS), [""; 0]);
+}
+
+fn forced_row_security_stops_the_copy_and_keeps_no_deleted_row(target: &Target) {
+    let agency = Agency::new(SCHEMA, &[]);
+    agency.add(1);
+    target.once(&agency.ben).ok();
+    target.rows(
+        "ALTER TABLE item ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+         CREATE POLICY reading ON item FOR SELECT USING (true)",
+    );
+    agency.write("DELETE FROM item");
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    target.rows("ALTER TABLE item NO FORCE ROW LEVEL SECURITY");
+    target.once(&agency.ben).ok();
     assert_eq!(target.rows(ALL_ROWS), [""; 0]);
 }
 
