@@ -575,6 +575,35 @@ fn a_circle_whose_writes_are_older_than_the_reference_history_resumes_only_from_
 }
 
 #[test]
+fn a_keepers_checkpoint_that_has_no_vouch_keeps_no_circle_closed() {
+    for is_vouched in [false, true] {
+        let (mut world, bob, _, circle) = World::with_circle(eager());
+        let outsider = world.user();
+        for keeper in [ADA, outsider] {
+            let (user, trusted) = (world[keeper].user(), true);
+            world.change(ADA, Intent::Keeper { user, trusted });
+        }
+        world.write(bob, &[circle.into()]);
+        let backup = world.backup();
+        let reference_history_after = world.write(bob, &[STORE]);
+        world.settle();
+        world.restore(&backup);
+        resume_from_ada(&mut world, &[outsider]);
+        world.write(ADA, &[STORE]);
+        let manifest = Manifest {
+            reference_history_after,
+            ..world.prepare(outsider, STORE, None, 100)
+        };
+        let published = world.finish(outsider, STORE, manifest);
+        if is_vouched {
+            world.vouch(ADA, STORE, published).unwrap();
+        }
+        let standing = world.choose(ADA, Some(Choice::AllCircles));
+        assert_eq!(standing.to_sign.is_empty(), is_vouched);
+    }
+}
+
+#[test]
 fn a_write_is_taken_again_only_by_an_audience_that_lacks_it() {
     let (mut world, bob, _, circle, backup) = backed_up(Limits::default());
     let behind = world[bob].writes.clone();

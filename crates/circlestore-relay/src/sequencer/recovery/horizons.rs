@@ -41,7 +41,9 @@ pub(super) fn history_out_of_reach(
     state.source_checkpoint(Audience::Store)?;
     let checkpoints = state.catalogue().audience_checkpoints(Audience::Store)?;
     let mut listings = checkpoints.after(state.cut(Audience::Store)).iter();
-    let full = listings.rfind(|it| it.from.is_none() && it.voided_at.is_none())?;
+    let full = listings.rfind(|it| {
+        it.from.is_none() && it.voided_at.is_none() && is_loadable(state, Audience::Store, it)
+    })?;
     let start = full.reference_history_after;
     let is_in_reach = circle.is_deserted(rosters.store())
         || leads_to(
@@ -85,11 +87,13 @@ fn leads_to(
     let stays = |it: &&Listing| {
         horizon < it.position && Some(it.position) <= last && it.voided_at.is_none()
     };
-    let may_end = |it: &Listing| {
-        target <= it.through.position
-            && (it.is_confirmed(audience, state.rosters(), Rosters::NOW)
-                || state.source_checkpoint(audience) == Some(it.position))
-    };
+    let may_end = |it: &Listing| target <= it.through.position && is_loadable(state, audience, it);
     let plans = covers(listings.filter(stays), Position::START, may_end);
     plans.iter().next().is_some()
+}
+
+/// No reader takes any other checkpoint, so its manifest is only its publisher's word.
+fn is_loadable(state: &LogState, audience: Audience, listing: &Listing) -> bool {
+    listing.is_confirmed(audience, state.rosters(), Rosters::NOW)
+        || state.source_checkpoint(audience) == Some(listing.position)
 }
