@@ -1,14 +1,12 @@
 //! The copy's tables, and the statements by which they follow a migration.
 
-use std::{thread, time::Duration};
-
 pub use circlestore::schema::quote;
 use circlestore::{FeedBatch, FeedChange, FeedColumn, FeedTable};
 use serde::{Deserialize, Serialize};
-use tokio_postgres::{error::SqlState, types::ToSql};
+use tokio_postgres::types::ToSql;
 
 use super::{
-    PostgresError, oversize,
+    PostgresError, oversize, readers,
     rows::row_id,
     server::Server,
     values::{ColumnType, literal},
@@ -18,10 +16,9 @@ use crate::Result;
 /// Each table's primary key: see [`super::rows::RowId`].
 pub const ROW_ID: &str = "circlestore_row";
 /// That key's constraint is named by this and the table's id.
-const KEY_PREFIX: &str = "circlestore_key_";
+pub const KEY_PREFIX: &str = "circlestore_key_";
 /// PostgreSQL cuts a longer name short.
 const NAME_BYTES: usize = 63;
-const PAUSE_FOR_READERS: Duration = Duration::from_millis(200);
 const TAKEN_NAMES: [&str; 7] = ["tableoid", "xmin", "cmin", "xmax", "cmax", "ctid", ROW_ID];
 
 /// What the copy has in PostgreSQL. It is stored there, beside the cursor.
@@ -359,7 +356,7 @@ impl CopiedColumn {
 
     pub fn change_type(&mut self, server: &Server, table: &str, to: ColumnType) -> Result<()> {
         if self.actual != to {
-            wait_for_readers(server)?;
+            readers::wait_before_rewriting(server, table)?;
             let (name, kind) = (&self.name, to.sql());
             server.script(&format!(
                 "ALTER TABLE {table} ALTER {name} DROP DEFAULT, ALTER {name} TYPE {kind} USING {name}::text::{kind}"
@@ -379,32 +376,6 @@ impl CopiedColumn {
         }
         Ok(())
     }
-}
-
-/// A change of type rewrites its table, which older snapshots then find empty. So it waits for the
-/// transactions that have read any of the copy's tables. It lets go of its locks before a reader that needs
-/// one of them would fail as deadlocked.
-fn wait_for_readers(server: &Server) -> Result<()> {
-    let tables = "SELECT string_agg(conrelid::regclass::text, ', ') FROM pg_catalog.pg_constraint
-        WHERE connamespace = to_regnamespace($1) AND starts_with(conname, $2)";
-    let Some(tables) =
-        server.query(tables, &[&server.schema(), &KEY_PREFIX])?[0].get::<_, Option<String>>(0)
-    else {
-        return Ok(());
-    };
-    server.script("SET LOCAL lock_timeout = 500")?;
-    let (lock, busy) = (format!("LOCK {tables}"), [SqlState::LOCK_NOT_AVAILABLE]);
-    while server.attempt(&lock, &[], &busy)?.is_some() {
-        server.check_stop()?;
-        thread::sleep(PAUSE_FOR_READERS);
-        // A reader that waits for an earlier step of this transaction will never finish. Only a wait
-        // with no timeout lets PostgreSQL find that deadlock.
-        server.script(
-            "SELECT set_config('lock_timeout', '0', true) FROM pg_catalog.pg_locks
-             WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))",
-        )?;
-    }
-    server.script("SET LOCAL lock_timeout = 0")
 }
 
 /// Whether a foreign key points at the table, or at this quoted column of it.

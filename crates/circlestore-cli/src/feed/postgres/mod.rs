@@ -16,6 +16,7 @@
 mod copy;
 mod layout;
 mod oversize;
+mod readers;
 mod rows;
 mod server;
 mod stored;

@@ -355,13 +355,8 @@ fn no_commit_has_half_of_a_write_while_a_circle_reloads(target: &Target) {
     assert_eq!(target.rows("SELECT count(*) FROM half"), ["0"]);
 }
 
-/// An expected failure: see journal/bugs/reports-7-a-report-finds-a-table-empty.md.
-#[test]
-#[should_panic(expected = "the report has found the table empty")]
-fn a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type() {
-    let nodes = Nodes::start();
-    let primary = nodes.leader("postgres");
-    let target = Target::new(&nodes, &primary, 0);
+/// The copy has one shift, and its next run must widen a column.
+fn about_to_change_a_type(target: &Target) -> Agency {
     let agency = Agency::new(
         "CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER)",
         &[],
@@ -369,20 +364,60 @@ fn a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type() {
     agency.write("INSERT INTO shift VALUES (1, 8)");
     target.once(&agency.ben).ok();
     agency.write("INSERT INTO shift VALUES (2, 7.5)");
+    agency
+}
+
+fn await_advisory_lock(target: &Target) {
+    eventually("the advisory lock is taken", || {
+        !target
+            .rows("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objid = 7")
+            .is_empty()
+    });
+}
+
+#[test]
+fn a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type() {
+    let nodes = Nodes::start();
+    let primary = nodes.leader("postgres");
+    let target = Target::new(&nodes, &primary, 0);
+    let agency = about_to_change_a_type(&target);
+    // It goes on once the table has been rewritten, or the copy has spent two seconds waiting for snapshots.
     let report = "SET statement_timeout = '2min'; BEGIN ISOLATION LEVEL REPEATABLE READ;
-         DO $$ DECLARE file oid = pg_relation_filenode('shift'); BEGIN PERFORM pg_advisory_xact_lock(7);
-           WHILE file = pg_relation_filenode('shift') LOOP PERFORM pg_sleep(0.05), pg_relation_size('shift'); END LOOP;
+         DO $$ DECLARE file oid = pg_relation_filenode('shift'); looks int = 0; BEGIN PERFORM pg_advisory_xact_lock(7);
+           WHILE file = pg_relation_filenode('shift') AND looks < 40 LOOP
+             PERFORM pg_sleep(0.05), pg_relation_size('shift'), pg_stat_clear_snapshot();
+             looks = looks + count(*) FROM pg_stat_activity WHERE application_name = 'circlestore feed' AND query LIKE '%backend_xmin%';
+           END LOOP;
          END $$;
          SELECT count(*) FROM shift";
     let found = std::thread::scope(|scope| {
         let report = scope.spawn(|| target.rows(report));
-        eventually("the report has begun", || {
-            !target
-                .rows("SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND objid = 7")
-                .is_empty()
-        });
+        await_advisory_lock(&target);
         target.once(&agency.ben).ok();
         report.join().unwrap()
     });
     assert_eq!(found, ["1"], "the report has found the table empty");
+    assert_eq!(target.rows("SELECT sum(hours) FROM shift"), ["15.5"]);
+}
+
+/// An expected failure: see journal/bugs/reports-7-a-report-finds-a-table-empty.md.
+#[test]
+#[should_panic(expected = "the report has found the table empty")]
+fn a_report_that_begins_during_a_change_of_type_finds_its_rows() {
+    let nodes = Nodes::start();
+    let primary = nodes.leader("postgres");
+    let target = Target::new(&nodes, &primary, 0);
+    let agency = about_to_change_a_type(&target);
+    // The copy commits only once the report has taken its snapshot, and waits for the table.
+    target.rows(
+        "CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(7);
+           WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = TG_RELID AND NOT granted) LOOP PERFORM pg_sleep(0.05); END LOOP;
+           RETURN new; END $$;
+         CREATE TRIGGER hold AFTER INSERT ON shift FOR EACH ROW EXECUTE FUNCTION hold()",
+    );
+    let copy = target.start(&agency.ben, &["copy", "--once"]);
+    await_advisory_lock(&target);
+    let found = target.rows("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM shift");
+    copy.wait().ok();
+    assert_ne!(found, ["0"], "the report has found the table empty");
 }
