@@ -36,3 +36,6 @@ A device believes a relay that says that a change needs consent, while the store
 
 **Attacked.** A restored backup sent a rejected `migrate --destroy` once consent was off: [secrecy-3](secrecy-3-a-rejected-drop-sent-by-a-backup.md), now fixed.
 The rule against emptying a circle stopped a restart for good: [audit-4](audit-4-a-restart-waits-for-consent.md). By reading, an admin with a modified library can also restart the store and pass her own change off as one that is given back, to which the rules of relays do not apply.
+
+The relay's help is known as K52, and had no attempt. She signs a revocation while another member remains, and the relay logs it after that member's removal.
+The revoked device must erase itself on that one signed entry, which is ordinary where the relay hides the removal. Only a second admin's consent to every revocation would close that.

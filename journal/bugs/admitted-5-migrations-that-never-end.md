@@ -44,3 +44,5 @@ These other remedies were weighed, and not built.
 **The cost.** A new merge rule, or any other new edition, now needs a new store format.
 
 **Attacked.** The first fix for the memory was a bound on the text of one run. Staged: it emptied an honest index, which is [large-2](large-2-a-long-row-empties-an-index.md). It was taken out.
+
+It is known as K44. The attempts above are all that were made.

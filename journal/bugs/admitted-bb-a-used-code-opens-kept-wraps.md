@@ -23,3 +23,5 @@ Refusing links in scripts by default would break every script that links a devic
 
 **Attacked.** On the command line it held for a link and a paper key, and for a read-only member. A cancelled invite's pass switched it off for good: [keys-6](keys-6-a-pass-that-nobody-can-use.md), now fixed.
 Only read: a joiner who vanishes has logged a whole opening or none, and opens none without the key before it, so no circle waits for her.
+
+What is left is known as K56, and had no further attempt. No fix takes back a wrap that a relay has kept. The wait could be removed, at the price of a new key for every device at each join.

@@ -31,3 +31,5 @@ To avoid that, relays would have to keep the whole log of every circle of one, a
 **Attacked.** A staged restore left an honest member unable to load her circle: [codes-1](codes-1-a-lost-logs-trim-point.md), now fixed. Removals, copies and the relay's choice of trim points were only read, and showed no other such case.
 
 **The cost's test.** It is known as K41, and the last test in `vouching.rs` shows it as an expected failure. The test supplies the relay's offer, and does not stage the race. A device cannot tell that offer from the attack, so a fix must be the relay's: to order a first trimming against adds. That was not tried.
+
+What is left is known as K48. The attempt above is the only one.

@@ -22,3 +22,5 @@ and the roster is all that protects it then. Old links' witnesses are revoked in
 
 **Attacked.** Two witnesses who agree on too early a position for a true migration cause the same stop, in place of [a reset that takes it back](migrations-3-resets-past-a-settled-migration.md).
 By reading, a relay that hides a true migration whose witnesses have been revoked gains nothing by the fix. It could always keep a device before that migration, where it writes under the older schema.
+
+It is known as K45. Nothing more was attempted than the fix above.

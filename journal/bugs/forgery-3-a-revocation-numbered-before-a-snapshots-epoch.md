@@ -8,7 +8,7 @@ Status: fixed.
 
 **The fix.** A snapshot says how far its signer had read the store's roster. A device refuses it if a member has lost a device after that and before the circle's last change.
 
-**What it does not cover.** If the revocation's author had seen less of the store's roster than the signer, a relay can leave out the changes between, and number the revocation before them. That is a fork of the store's roster, and was not run.
+**What it does not cover.** If the revocation's author had seen less of the store's roster than the signer, a relay can leave out the changes between, and number the revocation before them. That is a fork of the store's roster, and is open as [K51](K51-a-fork-keeps-a-revoked-devices-key.md).
 
 **The test.** `a_relay_cannot_number_a_revocation_before_an_epoch_that_a_circles_snapshot_has`, in the protocol's `snapshot_attacks.rs`, failed without the fix.
 

@@ -11,3 +11,5 @@ Status: partly fixed. The rest is a limit of [the security model](../../docs/int
 **The test.** `one_secret_does_not_decide_the_size_of_a_checkpoint_that_is_just_under_a_power_of_two`, in `rows/tests/fold/padding.rs`, is expected to fail.
 
 **Attacked.** The padding hid the size, but the time of the next full checkpoint gave away the exact number of rows: [trust-15](trust-15-the-next-checkpoint-counts-the-rows.md), now fixed. That was staged. The padding of the closing run was only read.
+
+The rest is known as K59, and had no attempt. Any padding has steps, short of giving every circle one size, and an admin can place a circle just under a step.

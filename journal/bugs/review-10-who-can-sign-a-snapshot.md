@@ -39,3 +39,5 @@ It cannot tell if that entry was given back after a restart, so the attack remai
 
 What a code says of the store was attacked by restores, cancelled codes and a replayed restart, which gave [codes-2](codes-2-a-code-accuses-a-restored-relay.md) and [codes-4](codes-4-two-ways-past-what-a-code-names.md).
 With 50 devices of admins, an invite has under 400 characters beside its relays' addresses.
+
+What is left is known as K49. It had no attempt: the first point under it shows why no fix is possible.

@@ -10,8 +10,8 @@ Status: partly fixed.
 
 **Fix.** A person's revocation names the invite's holder, also when she gives only its code. An expiry does not. Admins' devices note whom each revocation names.
 
-A device that passes the revocation by a snapshot, after it was away for longer than the retention, still cannot tell. Renewing only on proof of an expiry would need `--force` for every ordinary invite on such a device.
+A device that passes the revocation by a snapshot, because it is new or was away for longer than the retention, still cannot tell. Renewing only on proof of an expiry would need `--force` for every ordinary invite on such a device.
 
-**Test.** `attacks/directory_invites.rs`.
+**Test.** `attacks/directory_invites.rs`, which also has the expected failure.
 
 **Cost.** One more id in the revocation of a code.

@@ -79,6 +79,23 @@ fn damage_does_not_take_back_an_unsynced_commit_of_a_file_that_was_closed() {
     );
 }
 
+// Known issue mended-9.
+#[test]
+#[should_panic(expected = "the commit is taken back")]
+fn damage_does_not_take_back_an_unsynced_commit_of_a_process_that_was_killed() {
+    let (disk, _file, connection) = start(key());
+    (connection.execute_batch("PRAGMA synchronous = NORMAL")).unwrap();
+    let start = disk.current_bytes().len();
+    insert(&connection, "received");
+    let left = SimulatedDisk::holding(2, disk.current_bytes());
+    left.damage(start..start + 1);
+    assert_eq!(
+        read(&left).unwrap(),
+        ["received"],
+        "the commit is taken back"
+    );
+}
+
 #[test]
 fn a_block_that_the_disk_cannot_read_is_rebuilt() {
     let (bytes, rows) = used_file(300);

@@ -8,10 +8,13 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{Device, Entropy, SystemEntropy, UserId, staff::Listing};
+use circlestore::{Device, Entropy, Invitation, SystemEntropy, UserId, staff::Listing};
 use rusqlite::Connection;
 
-use crate::stage::{SCHEMA, Stage, new_store};
+use crate::{
+    false_resumes::steal_a_device_of_adas,
+    stage::{SCHEMA, Stage, new_store},
+};
 
 const TODAY_MS: u64 = 1_800_000_000_000;
 const TOMORROW_MS: u64 = TODAY_MS + 24 * 60 * 60 * 1000;
@@ -30,28 +33,52 @@ impl Entropy for Clock {
 
 #[test]
 fn a_revoked_invite_is_not_renewed_although_no_run_came_before_it_expired() {
+    assert_eq!(renewed(false), [("Dan".into(), "Dan".into())]);
+}
+
+// Known issue uninvited-1.
+#[test]
+#[should_panic(expected = "a revoked invite is renewed")]
+fn nor_is_it_by_a_device_that_has_passed_the_revocation_by_a_snapshot() {
+    assert!(renewed(true).len() <= 1, "a revoked invite is renewed");
+}
+
+/// Ada's directory invites Dan, Eve and Fay, and her phone revokes the last two. Returns whom the next day's run invites.
+fn renewed(starts_from_a_snapshot: bool) -> Vec<(String, String)> {
     let clock = Arc::new(Clock(TODAY_MS.into()));
     let database = Connection::open_in_memory().unwrap();
     let ada = Device::create_in(database, clock.clone(), &new_store(SCHEMA)).unwrap();
     let mut stage = Stage::with_default_settings(ada.clone());
     stage.relay.set_unix_ms(TODAY_MS);
-    let phone = stage.link(&ada);
+    let mut signer = steal_a_device_of_adas(&mut stage);
+    let phone = signer.device.clone();
 
     let mut listing = Listing::default();
     for name in ["Dan", "Eve", "Fay"] {
         listing.people.insert(name.into(), name.into());
     }
-    let plan = || ada.plan_directory(&listing, Default::default()).unwrap();
-    (ada.queue_directory(&plan(), Duration::from_secs(3600))).unwrap();
+    let plan = |it: &Device| it.plan_directory(&listing, Default::default()).unwrap();
+    (ada.queue_directory(&plan(&ada), Duration::from_secs(3600))).unwrap();
     stage.sync(&[&ada, &phone]);
     let codes = ada.directory_codes().unwrap();
     let (eves, fays) = (codes[1].1.id(), codes[2].1.id());
     phone.revoke(&[UserId::enrolled_by(eves)], &[]).unwrap();
     phone.revoke(&[], &[fays]).unwrap();
     stage.sync(&[&phone]);
+    let mut runner = ada.clone();
+    if starts_from_a_snapshot {
+        signer.sign_a_snapshot(&mut stage);
+        // Forcing an entry restarts the relay.
+        stage.relay.set_unix_ms(TODAY_MS);
+        stage.sync(&[&ada]);
+        let code = ada.link(Invitation::WEEK).unwrap().code;
+        stage.sync(&[&ada]);
+        let database = Connection::open_in_memory().unwrap();
+        runner = Device::join_in(database, clock.clone(), &code).unwrap();
+    }
 
     clock.0.store(TOMORROW_MS, Ordering::Relaxed);
     stage.relay.set_unix_ms(TOMORROW_MS);
-    stage.sync(&[&ada, &ada]);
-    assert_eq!(plan().invites, [("Dan".into(), "Dan".into())]);
+    stage.sync(&[&runner, &runner]);
+    plan(&runner).invites
 }
