@@ -17,7 +17,7 @@ use super::{
     losses::Losses,
     numbering::{Numbering, Stranded},
     oracle::{Effect, Oracle},
-    passed_keys::{GONE, ModelKeys},
+    passed_keys::{GONE, Missed, ModelKeys, meets_an_unseen_child},
     permissions::ModelWriter,
     resolutions::KeptRow,
     rewrites::{ModelRewrite, ModelRewrites},
@@ -319,10 +319,15 @@ impl Expected {
     /// Turns the write away from the rows that have taken keys unseen by its author.
     fn misdirect(&mut self, position: u64, write: &mut Opened, writer: &mut ModelWriter) {
         let state = self.at(position).clone();
-        for (&audience, part) in &mut write.parts {
-            let Some(part) = part else { continue };
+        for (&audience, opened) in &mut write.parts {
+            let Some(part) = opened else { continue };
             let (now, sent) = ((&self.numbering, &state), (audience, &part.clone()));
-            if self.keys.misdirect(now, sent, &mut part.changes) {
+            let missed = self.keys.misdirect(now, sent, &mut part.changes);
+            if missed == Missed::AReplacement && part.terms.purpose == WritePurpose::Edit
+                || meets_an_unseen_child(now, sent)
+            {
+                *opened = None;
+            } else if missed != Missed::Nothing {
                 self.events
                     .push("write to a key that has passed to another row");
                 self.keys

@@ -43,6 +43,17 @@ struct KeyPast {
     forgotten: Option<u64>,
     /// The write that last passed it to another row, and the one that last brought that row.
     passed_by: Option<[WriteId; 2]>,
+    /// Where it last passed, if that was from a deleted row to one that the same write inserted.
+    replaced_at: Option<u64>,
+}
+
+/// What a part has missed.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Missed {
+    Nothing,
+    APassing,
+    /// One that may have been an app's way of editing the row. An edit then loses.
+    AReplacement,
 }
 
 #[derive(Default)]
@@ -81,6 +92,51 @@ fn key_of<'c>(table: &ModelTable, change: &'c RowChange) -> Option<&'c Value> {
     }
 }
 
+/// Whether a key that the part gives to another row has more children that it leaves alone than its author saw.
+pub fn meets_an_unseen_child(
+    (numbering, state): (&Numbering, &ExpectedState),
+    (audience, part): (Audience, &OpenedPart),
+) -> bool {
+    let (handovers, tables) = (&part.terms.additions.handovers, &state.catalog.tables);
+    let is_handed_over = |parent: &str, id: &Json| {
+        handovers.rows.iter().any(|it| {
+            let table = numbering.numbered(usize::from(it.table.0));
+            table.is_some_and(|it| it.table.name == parent) && it.to[0].to_json() == *id
+        })
+    };
+    let is_changed = |row: &ModelRow| {
+        part.changes.iter().any(|change| {
+            let table = tables.get(usize::from(change.table().0));
+            table.is_some_and(|it| {
+                it.name == row.table && key_of(it, change).map(literal).as_ref() == Some(&row.id)
+            })
+        })
+    };
+    let is_a_child = |row: &&ModelRow| {
+        let values: Vec<Json> = serde_json::from_str(&row.values).unwrap_or_default();
+        tables
+            .iter()
+            .filter(|it| it.name == row.table)
+            .any(|table| {
+                let values =
+                    BTreeMap::from_iter(table.columns.iter().map(|it| &it.name).zip(&values));
+                table.references.iter().any(|it| {
+                    let home = it
+                        .audience
+                        .as_ref()
+                        .map_or(Some("store"), |it| values.get(it)?.as_str());
+                    home == Some(&audience.to_string())
+                        && values
+                            .get(&it.column)
+                            .is_some_and(|id| is_handed_over(&it.parent, id))
+                })
+            })
+    };
+    let own =
+        (state.rows.iter()).filter(|it| !handovers.rows.is_empty() && it.audience == audience);
+    own.filter(is_a_child).filter(|it| !is_changed(it)).count() > handovers.count_children_seen()
+}
+
 impl ModelKeys {
     pub fn forget(&mut self, audience: Audience, through: u64) {
         for ((.., key), past) in self.0.iter_mut().filter(|it| it.0.1 == audience) {
@@ -115,13 +171,15 @@ impl ModelKeys {
             by_place(after),
             new_keys(numbering, write),
         );
-        let former_key = |place: &Place| new_keys.iter().find(|it| it.1 == place).map(|it| it.0);
+        // A key that is handed to itself goes from a deleted row to an inserted one.
+        let updated = || new_keys.iter().filter(|it| it.0 != it.1);
+        let former_key = |place: &Place| updated().find(|it| it.1 == place).map(|it| it.0);
         let is_handed_over = |it: &Place| new_keys.contains_key(it) || former_key(it).is_some();
         for (place, row) in old
             .iter()
             .filter(|it| !new.contains_key(it.0) || is_handed_over(it.0))
         {
-            let new_key = new_keys.get(place).cloned();
+            let new_key = new_keys.get(place).filter(|it| *it != place).cloned();
             let cells = cells_of(row).filter(|_| new_key.is_none() && write.migration.is_none());
             let past = self.0.entry(place.clone()).or_default();
             past.departures.push(Departure {
@@ -164,6 +222,9 @@ impl ModelKeys {
                 past.row = own.map_or(position, |it| it.row);
             }
             let merges = row.table.starts_with("upsert_") && former_key(place).is_none();
+            if is_another && !merges {
+                past.replaced_at = (new_keys.get(place) == Some(place)).then_some(position);
+            }
             past.passed_by = match is_another && !merges {
                 true => Some([write.id; 2]),
                 false => past.passed_by.map(|[first, _]| [first, write.id]),
@@ -173,19 +234,24 @@ impl ModelKeys {
         }
     }
 
-    /// Where a row left this key for the one that it comes `from`, and has stayed there since.
+    /// Where a row left this key that has gone from one key to the next since, and now comes `from` the last of them.
     fn departure_for(&self, place: &Place, from: &Place, now: u64) -> Option<u64> {
+        let key_left_now = |first: &Departure| {
+            let (mut key, mut since) = (first.new_key.clone()?, first.position);
+            loop {
+                let next = (self.0.get(&key)?.departures.iter()).find(|it| it.position > since)?;
+                if next.position == now {
+                    return Some(key);
+                }
+                (key, since) = (next.new_key.clone()?, next.position);
+            }
+        };
         let mut departures = self.0.get(place)?.departures.iter();
-        let left_at = departures
-            .rfind(|it| it.position < now && it.new_key.as_ref() == Some(from))?
-            .position;
-        let next = self
-            .0
-            .get(from)?
-            .departures
-            .iter()
-            .find(|it| it.position > left_at)?;
-        (next.position == now).then_some(left_at)
+        Some(
+            departures
+                .rfind(|it| key_left_now(it).as_ref() == Some(from))?
+                .position,
+        )
     }
 
     /// Where a row that is inserted had left this key.
@@ -212,18 +278,21 @@ impl ModelKeys {
                 .rfind(|it| it.position < now && it.cells.as_ref().is_some_and(is_equal))
         };
         let named = departures.iter().find(|it| Some(it.position) == undone);
-        Some(named.or_else(equal)?.position)
+        let is_a_migrations = |it: &&Departure| it.cells.is_none() && it.new_key.is_none();
+        let only = (departures.first().filter(is_a_migrations)).filter(|it| {
+            departures.len() == 1 && it.row == 0 && *purpose == WritePurpose::Restore(None)
+        });
+        Some(named.or(only).or_else(equal)?.position)
     }
 
     /// Has these changes, which are in the oracle's numbers, name no row where their `part` means one that is gone.
-    /// Returns whether it does anywhere.
     pub fn misdirect(
         &self,
         (numbering, state): (&Numbering, &ExpectedState),
         (audience, part): (Audience, &OpenedPart),
         changes: &mut [RowChange],
-    ) -> bool {
-        let mut has_any = false;
+    ) -> Missed {
+        let mut missed = Missed::Nothing;
         let mut misdirect = |table: &str, home: Audience, id: &mut Value| {
             let past = numbering
                 .named(table)
@@ -245,7 +314,13 @@ impl ModelKeys {
                     .iter()
                     .any(|it| it.key() == (home, table, &literal(id)))
             {
-                has_any = true;
+                let is_replaced = |past: &KeyPast| {
+                    (past.departures.iter()).any(|it| Some(it.position) == past.replaced_at)
+                };
+                missed = missed.max(match home == audience && past.is_some_and(is_replaced) {
+                    true => Missed::AReplacement,
+                    false => Missed::APassing,
+                });
                 *id = match &*id {
                     Value::Integer(number) => Value::Integer(i64::MIN + number.abs()),
                     other => format!("{}{GONE}", other.as_text().unwrap_or_default()).into(),
@@ -308,6 +383,6 @@ impl ModelKeys {
                 }
             }
         }
-        has_any
+        missed
     }
 }
