@@ -316,10 +316,9 @@ fn nothing_is_noted_of_a_move_or_kept_of_a_purged_circle() {
     );
 }
 
-/// Gives a ward that has been replaced its former values.
-pub const AS_IT_WAS: &str =
-    "UPDATE ward SET (name, secret) = (SELECT content ->> 'name', content ->> 'secret'
-    FROM circlestore_deletions WHERE table_name = 'ward') WHERE id = 'w'";
+/// Types a ward that has been replaced in again.
+pub const AS_IT_WAS: &str = "DELETE FROM ward WHERE id = 'w'; INSERT INTO ward
+    SELECT 'w', content ->> 'name', content ->> 'secret' FROM circlestore_deletions WHERE table_name = 'ward'";
 
 #[test]
 fn an_undo_of_a_replace_sets_the_references_that_it_nulled() {
