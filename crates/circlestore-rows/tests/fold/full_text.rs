@@ -493,3 +493,31 @@ fn a_search_follows_each_alternative_of_a_condition_that_reads_old_or_fails_by_n
         }
     }
 }
+
+#[test]
+fn a_search_follows_an_early_exit_that_also_reads_old_or_fails_by_name() {
+    for (exit, can_be_followed) in [
+        ("new.state = 1 OR old.state = new.state", true),
+        (
+            "(old.body = new.body AND new.state = 0) OR new.state < 2",
+            true,
+        ),
+        ("NOT (old.state = 0 AND new.state > 1)", true),
+        ("old.state = 5 OR new.state BETWEEN 0 AND 1", false),
+    ] {
+        let schema = format!(
+            "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT, state); CREATE VIRTUAL TABLE fts USING fts5(body);
+             CREATE TRIGGER shown AFTER UPDATE ON note BEGIN SELECT RAISE(IGNORE) WHERE {exit};
+               INSERT OR REPLACE INTO fts (rowid, body) VALUES (new.id, new.body); END"
+        );
+        let mut device = Device::new(&schema, &[]);
+        device.write(
+            "INSERT INTO note VALUES (1, 'fox', 0), (2, 'fox', 0); UPDATE note SET state = id",
+        );
+        device.commit();
+        match device.rows.query("SELECT * FROM fts('fox')", &[]) {
+            Ok(_) => assert_eq!(found(&mut device, "fox"), ["2"], "{exit}"),
+            Err(error) => assert_eq!((error.name(), can_be_followed), ("CheckFailed", false)),
+        }
+    }
+}

@@ -11,7 +11,7 @@ use super::{
     declaration::DeclaredSearch,
     from_row, is_mentioned,
     own_row::selects_own_row,
-    surroundings::{Surroundings, calls},
+    surroundings::{Surroundings, calls, without_changes},
 };
 use crate::schema::{
     ColumnId, ROWID, Rowid, Table, TableId,
@@ -268,8 +268,7 @@ fn from_insert(
         && copies_the_row((search, table), &columns, insert.rows)
     {
         let mut feed = from_content(draft, search, content, search.content_rowid());
-        let is_conditional =
-            !surroundings.requirements().is_empty() || !surroundings.exits().is_empty();
+        let is_conditional = !surroundings.requirements().is_empty();
         if is_conditional || !surroundings.can_be_repeated(insert.rows) {
             let values = feed
                 .columns
@@ -335,7 +334,7 @@ fn follow_trigger(
     surroundings: Surroundings,
     on_taken: OnTaken,
 ) {
-    let conditions = [surroundings.requirements(), surroundings.exits()].concat();
+    let conditions = surroundings.requirements();
     let is_followed = |it: &Statement| {
         tables_in(draft, *it)
             .iter()
@@ -423,10 +422,13 @@ fn as_triggered(
     };
     let (rows, mut condition) = (over_the_row(rows), "1".to_owned());
     if let Some(when) = surroundings.condition {
-        condition = super::surroundings::without_changes(when, &mut over_the_row);
+        condition = without_changes(when, true, &mut over_the_row);
     }
     for exit in surroundings.exits() {
-        condition += &format!(" AND ({}) IS NOT TRUE", over_the_row(exit));
+        condition += &format!(
+            " AND ({}) IS NOT TRUE",
+            without_changes(exit, false, &mut over_the_row)
+        );
     }
     let columns = Vec::from_iter((0..feed.columns.len()).map(|it| format!("c{it}"))).join(", ");
     let rowid = feed

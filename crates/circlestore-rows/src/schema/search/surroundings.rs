@@ -16,7 +16,7 @@ pub(super) struct Surroundings<'a> {
     pub(super) earlier: &'a [Statement<'a>],
 }
 
-/// The conditions that an `OR` or else an `AND` joins, with that word. `None` if it cannot be split.
+/// The conditions that an `OR` or else an `AND` joins, or the one that follows a `NOT`, with that word. `None` if it cannot be split.
 fn operands_of(condition: Statement<'_>) -> Option<(&'static str, Vec<Statement<'_>>)> {
     if condition.is(0, TK_LP)
         && condition.parenthesised().tokens.len() + 2 == condition.tokens.len()
@@ -27,9 +27,10 @@ fn operands_of(condition: Statement<'_>) -> Option<(&'static str, Vec<Statement<
     if [TK_BETWEEN, TK_CASE, TK_SELECT].into_iter().any(has) {
         return None;
     }
-    let (kind, word) = [(TK_OR, "OR"), (TK_AND, "AND")]
-        .into_iter()
-        .find(|it| has(it.0))?;
+    let joins = [(TK_OR, "OR"), (TK_AND, "AND")];
+    let Some((kind, word)) = joins.into_iter().find(|it| has(it.0)) else {
+        return (condition.is(0, TK_NOT)).then(|| ("NOT", vec![condition.after(0)]));
+    };
     let (mut start, ends) = (0, condition.outermost(kind).chain([condition.tokens.len()]));
     let operands = ends.map(|end| condition.slice(std::mem::replace(&mut start, end + 1)..end));
     Some((word, operands.collect()))
@@ -43,17 +44,21 @@ fn terms_of(condition: Statement<'_>) -> Vec<Statement<'_>> {
     }
 }
 
-/// The condition with each term that reads `old` taken as true, and each other as `spell` gives it.
+/// The condition with each term that reads `old` taken as `assumed`, and each other as `spell` gives it.
 pub(super) fn without_changes(
     condition: Statement,
+    assumed: bool,
     spell: &mut impl FnMut(Statement) -> String,
 ) -> String {
     match operands_of(condition) {
+        Some(("NOT", operand)) => format!("(NOT {})", without_changes(operand[0], !assumed, spell)),
         Some((word, operands)) => {
-            let operands = operands.into_iter().map(|it| without_changes(it, spell));
+            let operands = operands
+                .into_iter()
+                .map(|it| without_changes(it, assumed, spell));
             format!("({})", Vec::from_iter(operands).join(&format!(" {word} ")))
         }
-        None if qualified_by(condition, "old").next().is_some() => "1".to_owned(),
+        None if qualified_by(condition, "old").next().is_some() => u8::from(assumed).to_string(),
         None => format!("({})", spell(condition)),
     }
 }
@@ -95,24 +100,22 @@ pub(super) fn calls(text: Statement, function: &str) -> impl Iterator<Item = usi
 }
 
 impl<'a> Surroundings<'a> {
-    /// What the trigger's `WHEN` asks of the row. A term that reads `old` is about a change.
+    /// The terms of the trigger's `WHEN`, and of its [exits](Self::exits).
+    fn terms(&self) -> impl Iterator<Item = Statement<'a>> {
+        (self.condition.into_iter().chain(self.exits())).flat_map(terms_of)
+    }
+
+    /// Those that ask something of the row. A term that reads `old` is about a change.
     pub(super) fn requirements(&self) -> Vec<Statement<'a>> {
-        let terms = self.condition.into_iter().flat_map(terms_of);
-        terms
+        (self.terms())
             .filter(|it| qualified_by(*it, "old").next().is_none())
             .collect()
     }
 
-    /// The conditions on the row on which the trigger ends early.
-    pub(super) fn exits(&self) -> Vec<Statement<'a>> {
-        let exits = self
-            .earlier
-            .iter()
-            .filter(|it| ignores(**it))
-            .filter_map(|it| exit_of(*it));
-        exits
-            .filter(|it| qualified_by(*it, "old").next().is_none())
-            .collect()
+    /// The conditions on which the trigger ends early.
+    pub(super) fn exits(&self) -> impl Iterator<Item = Statement<'a>> {
+        let exits = self.earlier.iter().filter(|it| ignores(**it));
+        exits.filter_map(|it| exit_of(*it))
     }
 
     /// Whether `last_insert_rowid()` is still that of the trigger's row.
@@ -129,11 +132,7 @@ impl<'a> Surroundings<'a> {
                 .any(|it| calls(*it, function).next().is_some())
         };
         !uses("changes")
-            && !self
-                .condition
-                .into_iter()
-                .flat_map(terms_of)
-                .any(hides_a_requirement)
+            && !self.terms().any(hides_a_requirement)
             && !uses("total_changes")
             && (self.has_its_rows_number() || !uses("last_insert_rowid"))
             && self
