@@ -251,9 +251,12 @@ impl Error {
     pub fn is_an_unreadable_value(&self) -> bool {
         match self {
             Self::Storage(error) => is_an_unreadable_value(error),
-            other => matches!(other, Self::InvalidText),
+            other => matches!(other, Self::InvalidText | Self::Damaged(UNREADABLE_RECORD)),
         }
     }
+
+    /// A stored record of a deleted row does not decode.
+    pub(crate) const UNREADABLE_RECORD: Self = Self::Damaged(UNREADABLE_RECORD);
 
     /// The rule that a statement broke, if it failed on a constraint.
     pub(crate) fn broken_rule(error: &rusqlite::Error) -> Option<Loss> {
@@ -305,6 +308,8 @@ fn storage_name_and_advice(error: &rusqlite::Error) -> (&'static str, &'static s
         ),
     }
 }
+
+const UNREADABLE_RECORD: &str = "record of a deleted row";
 
 /// Whether a stored value is not of the kind that the library had put there.
 fn is_an_unreadable_value(error: &rusqlite::Error) -> bool {

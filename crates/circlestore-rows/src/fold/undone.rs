@@ -85,6 +85,10 @@ impl Fold<'_> {
         if !matches!(record.kind, Kind::Delete | Kind::Update | Kind::Erased) {
             return Err(Loss::Malformed.because("an undo names a record that holds no row"));
         }
+        // Others can read it, so a loss would be this device's alone.
+        if record.is_damaged(self.tables.catalog().schema()) {
+            return Err(Error::UNREADABLE_RECORD);
+        }
         let unfit = |_| Loss::SchemaChanged.because("a migration has left no place for its rows");
         let Some(mut change) = (record.reversal(self.tables, self.position)?).map_err(unfit)?
         else {

@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, Mutex};
 
-use circlestore::{Allow, Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy};
+use circlestore::{
+    Allow, Audience, Device, Event, Invitation, Subscription, SyncStatus, SystemEntropy,
+};
 use circlestore_protocol::{Epoch, Intent};
 use rusqlite::Connection;
 use tempfile::TempDir;
@@ -400,4 +402,21 @@ fn a_reset_during_a_reload_does_not_drop_a_row_whose_audience_cannot_be_read() {
     let listed = "SELECT content ->> 'id' FROM circlestore_voided_rows WHERE table_name = 'memo'";
     let copies = [column(&ben, "SELECT id FROM memo"), column(&ben, listed)];
     assert_eq!(copies.concat(), ["only".into()], "the row is dropped");
+}
+
+#[test]
+fn a_damaged_record_of_a_deleted_row_makes_no_undo_lose() {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    let delete = crate::lost_predecessors::write(&ada, "DELETE FROM patient");
+    stage.sync(&[&ada, &ben]);
+    damage(
+        &folder,
+        "UPDATE circlestore__store_deletions SET content = x'ff' WHERE change = 'delete'",
+    );
+    ada.undo_delete(delete, Some(Audience::Store)).unwrap();
+    stage.sync(&[&ada, &ben]);
+    let rows = "SELECT id FROM patient ORDER BY id";
+    assert_ne!(column(&ada, rows), []);
+    assert_eq!(column(&ben, rows), column(&ada, rows));
 }

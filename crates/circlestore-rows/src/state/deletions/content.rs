@@ -230,6 +230,11 @@ impl Record {
         }
     }
 
+    /// For a record of a row: whether it has bytes that the fold cannot have filed.
+    pub(crate) fn is_damaged(&self, schema: &Schema) -> bool {
+        matches!(&self.content, Value::Blob(bytes) if Deleted::decode(schema, bytes).is_none())
+    }
+
     /// The audience of its row.
     pub(super) fn home(&self) -> Audience {
         match self.kind {
