@@ -33,6 +33,20 @@ is otherwise folded as if its row were only deleted. Undos, restores and retries
 
 The simulation's two models had landed late writes on whichever row had the key, and so agreed with the bug. They now follow keys too. That found hidden keys, which an app can reuse, and keys whose type a migration changes.
 
+## A delete and an insert in one write
+
+Its net change is an update, and the guide said so. But after "discharge Rosa, admit Ruth" in one transaction, a late write or an undo gave Ruth the insulin. An app that saves a row makes the same calls.
+
+| option | why not |
+| --- | --- |
+| It stays an update. | That is the wrong answer. |
+| File the former row, and let an undo compare values. | It was built. Values and holders then disagreed in [three ways](bugs/core-1-to-3-a-filed-row-whose-key-did-not-pass.md), and late writes still reached the new row. |
+| The key passes at every `REPLACE`. | Some ORMs save every row so, and each concurrent edit would lose. |
+| The key passes, and a late write is folded as if its row were deleted. | If the app had only saved the row, a late delete would do nothing, in silence. |
+| The key passes if a statement of its own has deleted the row, or the write takes a child. The other write loses. | Chosen. It is the rule for two writes, and nothing is dropped without a name. |
+
+A row's own UUID proves that it is the same row, so such a key never passes in one write.
+
 ## After the retention, and across conversions
 
 At first a vacated key was forgotten with its row, so that state would not grow with all rows ever deleted. A write that had waited for longer then reached the key's next row.

@@ -1,14 +1,16 @@
 # passed-4: a late write reaches a row that one write has put in the place of its own
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent testing of keys that pass to other rows.
 
 **How it showed.** One transaction deleted Rosa and gave Ruth her bed. A late write then gave Ruth her insulin.
 
-**Cause.** A delete and an insert of one key travel as an update, so the key does not pass.
+**Cause.** A delete and an insert of one key travel as an update, so the key did not pass.
 
-**Considered.** The list of [verdicts-1](verdicts-1-an-undo-gives-a-child-to-a-replaced-parent.md) could make it pass. But the guide has always said that this is an update, and that a child which was added meanwhile stays.
-Apps that save a row by deleting and inserting it rely on that, and make the very same calls. It was not built.
+**Fix.** [The key is handed over to itself](../passed-keys.md#a-delete-and-an-insert-in-one-write), and passes as it does after two writes. Whichever write comes later loses as `ChangedSinceRead`, and keeps its values.
 
-**Test.** An expected failure in `fold/passed_keys.rs`.
+**Test.** In `fold/passed_keys.rs`, `a_late_write_loses_by_name_to_a_row_that_one_write_has_inserted_in_the_place_of_its_own` and the three that follow it.
+
+**Cost.** An app that saves a row by deleting and inserting it now loses to concurrent writes of that row, or makes them lose, unless the key is a UUID. Such a loss cannot be restored onto the new row.
+A lost replacement cannot be restored while the row has children that it does not change.

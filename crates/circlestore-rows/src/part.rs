@@ -111,16 +111,20 @@ pub struct Additions {
     pub seen: Vec<WriteId>,
 }
 
-/// The updates of keys and the deletes that a part's net changes do not show, because a key names one row before it and another after it.
+/// The updates of keys that a part's net changes do not show, because a key names one row before it and another after it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Handovers {
-    /// Each row that leaves or takes such a key.
+    /// Each row that leaves or takes such a key. A key that is handed to itself goes from a deleted row to an inserted one.
     pub rows: Vec<Handover>,
     /// The rows that its author saw reference such a key, and that the part does not change. Any other makes it lose.
     pub(crate) children_seen: Vec<Key>,
-    /// The indexes of the updates that put a new row in the place of one whose children the part takes, as `REPLACE` does.
-    /// The former row is filed as deleted, so an undo gives its children to no other.
-    pub replaced: Vec<u32>,
+}
+
+impl Handovers {
+    /// How many children of those keys its author saw and left alone.
+    pub fn count_children_seen(&self) -> usize {
+        self.children_seen.len()
+    }
 }
 
 /// One row's old and new primary keys.

@@ -52,7 +52,7 @@ impl Fingerprint {
         Self::from(blake3::keyed_hash(&[2; 32], &self.0))
     }
 
-    /// Stands for the row's having been deleted and inserted again in one write, which readers take for an update.
+    /// Stands for the row's having been deleted and inserted again in one write, where readers take that for an update.
     pub(super) fn replaced(self) -> Self {
         Self::from(blake3::keyed_hash(&[3; 32], &self.0))
     }

@@ -10,7 +10,6 @@ use super::{
     dependencies::{Assumptions, Fingerprint, InsertedRows},
     late_writes::Passage,
     meaning::{self, Meaning, Rekeyed},
-    replacements::FormerParents,
     restore,
 };
 use crate::{
@@ -220,11 +219,9 @@ impl Draft {
             }
         }
         draft.inserted.0.extend(emptied);
-        let former_parents = FormerParents::by(tables.catalog(), &edits);
-        for edit in edits {
-            former_parents.mark(&edit, &mut draft);
-            draft.add(tables, edit, &born, strict)?;
-        }
+        edits
+            .into_iter()
+            .try_for_each(|edit| draft.add(tables, edit, &born, strict))?;
         Ok(draft)
     }
 

@@ -14,26 +14,31 @@ use super::{
     restore::{key_of, row_of},
 };
 use crate::{
-    Handover, OpenedPart, Read, Result, RowChange, Value,
+    Handover, Handovers, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     schema::{ReferenceId, TableId},
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
 
-/// For each row whose key a write has updated, its first key and its last.
+/// For each row whose key a write has updated, its first key and its last. Both are the same for a row that it
+/// [replaces](super::replacements).
 #[derive(Default)]
 pub(super) struct Rekeyed(pub(super) Vec<(Key, Key)>);
 
 impl Rekeyed {
-    /// Follows the departures of a write, in order. `tables` are as they were before it.
-    pub(super) fn of(tables: Tables<'_>, departures: &[(Key, Departure)]) -> Result<Self> {
+    /// Follows the departures of a write, in order. `tables` are as they were before it. Also returns the keys to which it
+    /// has moved rows that it had inserted.
+    pub(super) fn of(
+        tables: Tables<'_>,
+        departures: &[(Key, Departure)],
+    ) -> Result<(Self, BTreeSet<Key>)> {
         let catalog = tables.catalog();
         let (mut first_keys, mut left) = (BTreeMap::new(), BTreeSet::new());
         for (key, departure) in departures {
             let update = match departure {
                 Departure::Rekeyed(update) => Some(update),
-                Departure::Deleted | Departure::Succeeded => None,
+                Departure::Deleted | Departure::Succeeded { .. } => None,
                 Departure::Reached(_) | Departure::Assigned(_) => continue,
             };
             // A row that has a key which another has left was inserted by this write, unless it came from elsewhere.
@@ -46,15 +51,17 @@ impl Rekeyed {
                 first_keys.insert(Key::primary(table, &update.new), first);
             }
         }
-        let mut pairs = Vec::new();
+        let (mut pairs, mut of_new_rows) = (Vec::new(), BTreeSet::new());
         for (last, first) in first_keys {
-            if let Some(first) = first.filter(|it| **it != last)
-                && tables.row_with(first)?.1.is_some()
-            {
-                pairs.push((first.clone(), last));
+            match first {
+                Some(first) if *first == last => {}
+                Some(first) if tables.row_with(first)?.1.is_some() => {
+                    pairs.push((first.clone(), last))
+                }
+                _ => drop(of_new_rows.insert(last)),
             }
         }
-        Ok(Self(pairs))
+        Ok((Self(pairs), of_new_rows))
     }
 
     /// The keys that rows have left or taken.
@@ -74,10 +81,11 @@ impl Rekeyed {
             let indexes = BTreeMap::from_iter(keys.zip(0..));
             let pair =
                 |(first, last): &(Key, Key)| Some((*indexes.get(first)?, *indexes.get(last)?));
-            part.terms.additions.rekeyed = self.0.iter().filter_map(pair).collect();
+            part.terms.additions.rekeyed = (self.0.iter().filter(|it| it.0 != it.1))
+                .filter_map(pair)
+                .collect();
 
-            let mut handovers = std::mem::take(&mut part.terms.additions.handovers);
-            let mut passed = BTreeSet::new();
+            let (mut passed, mut handovers) = (BTreeSet::new(), Handovers::default());
             for key in self.keys() {
                 let change = indexes.get(key).map(|&it| &part.changes[it as usize]);
                 if (lasts.contains(key) || !matches!(change, Some(RowChange::Delete { .. })))
@@ -161,13 +169,19 @@ impl Meaning {
         by_key.extend(unchanged.iter().filter_map(|it| Some((key_of(it)?, it))));
         let (mut meaning, mut updates) = (Self::default(), Vec::new());
         let (mut firsts, mut lasts) = (BTreeSet::new(), BTreeSet::new());
+        let mut replacements = Vec::new();
         for (first, last) in &rekeyed.0 {
             if let (Some(from), Some(to)) = (by_key.get(first), by_key.get(last))
                 && let (Some(old), Some(new)) = (from.old.clone(), to.new.clone())
             {
                 let table = from.table;
-                updates.push(KeyUpdate { table, old, new });
-                firsts.insert(first);
+                if first == last {
+                    let (old, new) = (None, Some(new));
+                    replacements.push(RowEdit { table, old, new });
+                } else {
+                    updates.push(KeyUpdate { table, old, new });
+                    firsts.insert(first);
+                }
                 lasts.insert(last);
             }
         }
@@ -209,6 +223,7 @@ impl Meaning {
             meaning.implied.insert(key.clone());
             meaning.meant.push(RowEdit { table, old, new });
         }
+        meaning.meant.extend(replacements);
         meaning.meant.retain(|it| it.old != it.new);
         Ok(meaning)
     }

@@ -30,9 +30,9 @@ pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod renumbering;
+mod replacements;
 mod retried_keys;
 
-mod replacements;
 mod restore;
 mod retrying;
 mod sandbox;

@@ -93,6 +93,7 @@ impl PassedKeys {
             let mut comparison = Comparison {
                 tables,
                 history,
+                since: position,
                 passed: &mut passed,
                 compared: BTreeSet::new(),
             };
@@ -178,6 +179,7 @@ fn is_another_row(
 struct Comparison<'a> {
     tables: Tables<'a>,
     history: KeyHistory<'a>,
+    since: Position,
     passed: &'a mut PassedKeys,
     /// Only the first row to leave a key is the one that had it.
     compared: BTreeSet<ShortHash>,
@@ -219,7 +221,11 @@ impl Comparison<'_> {
             for key in shared.filter(|it| keys.contains_key(it) && self.compared.insert(*it)) {
                 let is_the_same = values_of(catalog, table, LATEST, &present) == values
                     || (self.history.holder(key)?).is_some_and(|it| it.arrived_as == values);
-                let vacated = self.history.first_vacated(key, left_at)?;
+                let vacated = self.history.first_vacated(key, self.since)?;
+                // The row that had the key has left it in another way than by a delete.
+                if vacated.is_some_and(|it| it.at < left_at) {
+                    continue;
+                }
                 let is_on_record = vacated.is_some_and(|it| it.at == left_at);
                 if is_the_same && (is_converted || !is_on_record) {
                     self.passed.keys.remove(&key);

@@ -22,7 +22,7 @@ use super::{
     into_circles::{Assignments, Reached, ReachedRows},
     key_updates::{self, KeyUpdate},
     meaning::Rekeyed,
-    new_keys, replacements,
+    new_keys,
 };
 use crate::{
     Error, Result, Value,
@@ -161,7 +161,8 @@ impl Recording {
                     .note_delete((catalog.schema(), table), key, is_in_a_trigger, row);
             }
             (None, Some((key, _))) if self.touched.contains(key) => {
-                self.departures.push(key.clone(), Departure::Succeeded);
+                let by_replace = self.actions.has_just_freed(key);
+                (self.departures).push(key.clone(), Departure::Succeeded { by_replace });
             }
             _ => {}
         }
@@ -314,7 +315,6 @@ pub(crate) fn finish_capture(
         succeeded,
     } = take_edits(tables, sandbox, local_tables)?;
     let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
-    replacements::keep_only(tables, &mut draft, &succeeded);
     let handed_over = rekeyed.keys();
     for key in succeeded {
         let (table, former) = tables.row_with(&key)?;
@@ -381,7 +381,7 @@ pub(super) fn take_edits(
     if recording.unreadable_key {
         return Err(Error::InvalidText);
     }
-    let rekeyed = Rekeyed::of(tables, &departures)?;
+    let (mut rekeyed, mut freed) = Rekeyed::of(tables, &departures)?;
     let left = BTreeSet::from_iter(rekeyed.0.iter().map(|it| &it.0));
     let (mut edits, mut strict) = (Vec::new(), recording.strict || !left.is_empty());
     let (catalog, mut gone, mut cascaded) = (tables.catalog(), BTreeSet::new(), Vec::new());
@@ -423,21 +423,30 @@ pub(super) fn take_edits(
         .iter_mut()
         .for_each(|edit| reached.undo_nulling(catalog, edit));
     edits.retain(|edit| edit.old != edit.new);
-    if sends_an_action && !std::mem::replace(&mut strict, true) {
+    let (mut succeeded, mut by_replace) = (Vec::new(), BTreeSet::new());
+    for (key, departure) in &departures {
+        match departure {
+            Departure::Succeeded { by_replace: true } => by_replace.insert(key.clone()),
+            Departure::Succeeded { by_replace: false } => freed.insert(key.clone()),
+            _ => continue,
+        };
+        succeeded.push(key.clone());
+    }
+    rekeyed.add_replaced(catalog, &edits, (&freed, &by_replace));
+    if (sends_an_action || !rekeyed.0.is_empty()) && !std::mem::replace(&mut strict, true) {
         for edit in edits.iter_mut().filter(|it| it.new.is_none()) {
             if let Some(like) = edit.old.take() {
                 edit.old = tables.row(&schema[edit.table], &like)?;
             }
         }
     }
-    let succeeded = (departures.iter()).filter(|it| matches!(it.1, Departure::Succeeded));
     Ok(Captured {
         edits,
         minted: recording.minted,
         made_keys: recording.made_keys,
         strict,
         rekeyed,
-        succeeded: succeeded.map(|it| it.0.clone()).collect(),
+        succeeded,
     })
 }
 

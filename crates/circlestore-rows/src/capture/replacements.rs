@@ -1,71 +1,104 @@
-//! Updates that stand for a delete and an insert of one key.
+//! Rows that one write deletes, and in whose place it inserts a different one.
 //!
-//! To other writes that is an update, since many apps edit a row by `REPLACE`. But if the write also takes the row's children,
-//! an undo must not give them to a different row. So its part [lists](crate::Handovers::replaced) the update.
-//!
-//! Only the app's own statements show that such an update was no replacement. A restore or a retry lists them all.
+//! Their net change is an update. But they are two rows, as they would be after two writes, so the key is
+//! [handed over](crate::Handovers) to itself and passes. Many apps edit a row by `REPLACE`, so that counts only if the write
+//! also takes one of the row's children. Nor does a key pass that is the row's own UUID, or whose table merges inserts.
 
 use std::collections::BTreeSet;
 
 use circlestore_protocol::Audience;
 
-use super::{Draft, restore::key_of};
+use super::{cascades, meaning::Rekeyed, retried_keys::Edits};
 use crate::{
+    Error, Result,
     key::Key,
     schema::LATEST,
-    state::{catalog::Catalog, edit::RowEdit, tables::Tables},
+    state::{
+        catalog::Catalog, deletions::vacated::has_its_own_uuid, edit::RowEdit, tables::Tables,
+    },
 };
 
-/// The referenced values from which a write takes children, each with the children's audience.
-pub(super) struct FormerParents<'a> {
-    catalog: &'a Catalog,
-    values: BTreeSet<(Audience, Key)>,
+/// The primary key of an update whose two sides can be two rows.
+fn key_of_two_rows(catalog: &Catalog, edit: &RowEdit) -> Option<Key> {
+    let (table, old) = (&catalog.schema()[edit.table], edit.old.as_ref()?);
+    let differs =
+        edit.new.is_some() && edit.changes_any(&Vec::from_iter(table.changeable_columns(LATEST)));
+    (differs && !table.merges_inserts && !has_its_own_uuid(table, old))
+        .then(|| Key::primary(table, old))
 }
 
-impl<'a> FormerParents<'a> {
-    pub(super) fn by(catalog: &'a Catalog, edits: &[RowEdit]) -> Self {
-        let updates = edits
-            .iter()
-            .filter(|it| it.old.is_some() && it.new.is_some());
-        let updated = BTreeSet::from_iter(updates.map(|it| it.table));
-        let mut values = BTreeSet::new();
-        for edit in edits {
-            let (table, Some(old)) = (&catalog.schema()[edit.table], &edit.old) else {
-                continue;
-            };
-            for reference in &table.references {
-                if updated.contains(&reference.parent)
-                    && reference.holds_at(LATEST)
-                    && edit.changes_any(&reference.columns)
-                {
-                    let parent = reference
-                        .values(old)
-                        .map(|it| Key::referenced(reference, &it));
-                    values.extend(table.audience_of(old).zip(parent));
-                }
+/// The referenced values from which the edits take children, each with the children's audience.
+fn former_parents(catalog: &Catalog, edits: &[RowEdit]) -> BTreeSet<(Audience, Key)> {
+    let mut values = BTreeSet::new();
+    for edit in edits {
+        let (table, Some(old)) = (&catalog.schema()[edit.table], &edit.old) else {
+            continue;
+        };
+        for reference in &table.references {
+            if reference.holds_at(LATEST) && edit.changes_any(&reference.columns) {
+                let parent = (reference.values(old)).map(|it| Key::referenced(reference, &it));
+                values.extend(table.audience_of(old).zip(parent));
             }
         }
-        Self { catalog, values }
     }
-
-    /// Lists the edit that the draft gets next, if it updates a parent in its children's audience.
-    pub(super) fn mark(&self, edit: &RowEdit, draft: &mut Draft) {
-        if let (Some(old), Some(_), false) = (&edit.old, &edit.new, self.values.is_empty())
-            && let Some(audience) = self.catalog.schema()[edit.table].audience_of(old)
-            && (self.catalog.referenced_values(edit.table, old))
-                .any(|it| self.values.contains(&(audience, it)))
-        {
-            let part = draft.parts.entry(audience).or_default();
-            (part.terms.additions.handovers.replaced).push(part.changes.len() as u32);
-        }
-    }
+    values
 }
 
-/// Leaves listed only the keys under which the app's statements have `inserted` a row.
-pub(super) fn keep_only(tables: Tables<'_>, draft: &mut Draft, inserted: &[Key]) {
-    let inserted = BTreeSet::from_iter(inserted);
-    for (&audience, part) in &mut draft.parts {
-        let key = |index: u32| key_of(tables, audience, &part.changes[index as usize]);
-        (part.terms.additions.handovers.replaced).retain(|&it| inserted.contains(&key(it)));
+impl Rekeyed {
+    /// Adds the keys to which the app's statements have brought a new row: after an earlier statement had `freed` them, or by `REPLACE`.
+    pub(super) fn add_replaced(
+        &mut self,
+        catalog: &Catalog,
+        edits: &[RowEdit],
+        (freed, by_replace): (&BTreeSet<Key>, &BTreeSet<Key>),
+    ) {
+        if freed.is_empty() && by_replace.is_empty() {
+            return;
+        }
+        let (updated, parents) = (self.keys(), std::cell::OnceCell::new());
+        // What the store's part says must not depend on a circle's rows.
+        let loses_a_child = |edit: &RowEdit| {
+            let parents = parents.get_or_init(|| former_parents(catalog, edits));
+            edit.old.as_ref().is_some_and(|old| {
+                let audience = catalog.schema()[edit.table].audience_of(old);
+                (catalog.referenced_values(edit.table, old))
+                    .any(|it| audience.is_some_and(|audience| parents.contains(&(audience, it))))
+            })
+        };
+        let replaced = Vec::from_iter(edits.iter().filter_map(|edit| {
+            key_of_two_rows(catalog, edit).filter(|key| {
+                !updated.contains(key)
+                    && (freed.contains(key) || by_replace.contains(key) && loses_a_child(edit))
+            })
+        }));
+        (self.0).extend(replaced.into_iter().map(|it| (it.clone(), it)));
+    }
+
+    /// The same for a restore or a retry, which has `freed` these keys and then made its inserts. It cannot tell a child that has come
+    /// since from one that its author had inserted again, and so fails if there is either.
+    pub(super) fn add_replaced_again(
+        &mut self,
+        tables: Tables<'_>,
+        edits: &Edits,
+        freed: Vec<Key>,
+    ) -> Result<()> {
+        let (catalog, schema) = (tables.catalog(), tables.catalog().schema());
+        let updated = self.keys();
+        let replaced = (freed.iter().filter(|it| !updated.contains(it)))
+            .filter_map(|it| key_of_two_rows(catalog, &edits[it]));
+        for key in Vec::from_iter(replaced) {
+            let table = key.table(schema);
+            if let Some(old) = &edits[&key].old
+                && let Some(audience) = table.audience_of(old)
+                && !(cascades::children(tables, table, old, audience)?.iter())
+                    .all(|(id, it)| edits.contains_key(&Key::primary(&schema[id.child], it)))
+            {
+                return Err(Error::CannotRestore(
+                    "it puts a new row in the place of one that has children; make the change again",
+                ));
+            }
+            self.0.push((key.clone(), key));
+        }
+        Ok(())
     }
 }

@@ -417,20 +417,9 @@ fn naming(
     chosen: &BTreeMap<&Key, &Nameable>,
 ) -> OpenedPart {
     let (mut changes, mut reads) = (Vec::new(), Vec::new());
-    let mut replaced = Vec::new();
-    for (index, (change, read)) in (0..).zip(part.changes_and_reads()) {
+    for (change, read) in part.changes_and_reads() {
         let (table, row) = row_of(tables, audience, change);
         if !chosen.contains_key(&Key::primary(table, &row)) {
-            if (part
-                .terms
-                .additions
-                .handovers
-                .replaced
-                .binary_search(&index))
-            .is_ok()
-            {
-                replaced.push(changes.len() as u32);
-            }
             changes.push(change.clone());
             reads.push(read.clone());
         }
@@ -442,7 +431,6 @@ fn naming(
         ..crate::PartConditions::default()
     };
     (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
-    terms.additions.handovers.replaced = replaced;
     (terms.additions.seen).clone_from(&part.terms.additions.seen);
     if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
         let mut own: Vec<_> = chosen
@@ -535,8 +523,11 @@ impl<'a> Restoration<'a> {
         let (inserts, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(Kept::is_an_insert);
         others.iter().try_for_each(|it| self.redo(it))?;
         self.sends_an_action = defaults::run(self.tables, &mut self.edits)?;
-        let rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
+        let mut rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
+        let freed = self.edits.iter().filter(|it| it.1.deleted().is_some());
+        let freed = Vec::from_iter(freed.map(|it| it.0.clone()));
         inserts.iter().try_for_each(|it| self.redo(it))?;
+        rekeyed.add_replaced_again(self.tables, &self.edits, freed)?;
         Ok(rekeyed)
     }
 

@@ -86,10 +86,6 @@ impl Folding<'_> {
             if part.terms.needs_rows && undo.effects.iter().any(may_miss_a_row) {
                 return Ok(None);
             }
-            // A stored undo does not have the rows that it replaces.
-            if part.has_handovers() {
-                return Ok(None);
-            }
             // What it files then depends on conflicts, which it or a later write may be hiding.
             let tables = confirmed.fold.tables;
             if !part.terms.purpose.restored().is_empty() && tables.has_missed_deletes(audience)?

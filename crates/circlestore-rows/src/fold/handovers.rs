@@ -7,10 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Audience;
 
-use super::{Fold, merge::RowMerge, verdict};
-use crate::{
-    Handovers, Loss, OpenedPart, Result, RowChange, Value, key::Key, schema::Table, value::Row,
-};
+use super::{Fold, merge::RowMerge};
+use crate::{Handovers, Loss, Result, RowChange, Value, key::Key, schema::Table, value::Row};
 
 impl Fold<'_> {
     /// Each row's new key, by its old one.
@@ -57,28 +55,12 @@ impl RowMerge<'_> {
             if let Some(row) = stored.filter(|_| !is_freed) {
                 self.refuse_unseen_children(table, &row, &seen)?;
                 self.handed_over.insert(key.clone());
-                if !new_keys.contains_key(key) {
+                if new_keys.get(key).is_none_or(|to| to == key) {
                     self.displaced.push((table.id, row));
                 }
             }
         }
         self.new_keys = new_keys;
-        Ok(())
-    }
-
-    /// Has each row that the part [replaces](Handovers::replaced) with a different one filed as deleted.
-    pub(super) fn follow_replacements(&mut self, part: &OpenedPart) -> Result<()> {
-        for &index in BTreeSet::from_iter(&part.terms.additions.handovers.replaced) {
-            if let Some(change @ RowChange::Update { .. }) = part.changes.get(index as usize)
-                && let Ok((table, like)) = verdict(self.fold.check_shape(self.audience, change))?
-                && let key = Key::primary(table, &like)
-                && !self.handed_over.contains(&key)
-                && let Some(edit) = self.rows.get(&key).filter(|it| it.old != it.new)
-            {
-                self.displaced
-                    .extend(edit.old.clone().map(|it| (table.id, it)));
-            }
-        }
         Ok(())
     }
 

@@ -94,7 +94,7 @@ pub(super) struct RowMerge<'a> {
     pub(super) has_nulled: bool,
     pub(super) set_aside: BTreeSet<Key>,
     is_a_move: bool,
-    is_an_edit: bool,
+    pub(super) is_an_edit: bool,
     lives: BTreeMap<Key, Life>,
     /// Whether the writer manages the audience, once a rule has asked.
     writer_manages: Option<bool>,
@@ -225,7 +225,10 @@ impl<'a> RowMerge<'a> {
                 .fold
                 .passed_unseen(&self.seen, (self.audience, self.audience), &key)?)
             .is_some();
-        old.take_if(|_| is_anothers);
+        if is_anothers {
+            self.refuse_if_replaced(&key)?;
+            old = None;
+        }
         self.permit_change(table, (change, source), &row, old.as_ref())?;
         self.check_read(table, change, read, old.as_ref())?;
         let new = match (change, &old) {

@@ -373,7 +373,6 @@ impl<'a> Fold<'a> {
         }
         (undone.into_iter()).try_for_each(|it| merge.apply(&it.change, it.source, &it.read))?;
         merge.follow_handovers(&part.terms.additions.handovers)?;
-        merge.follow_replacements(part)?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
         merge.conflicts.extend(self.carried_over(audience, part)?);

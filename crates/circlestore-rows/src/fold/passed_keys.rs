@@ -1,15 +1,16 @@
 //! Parts that name a key which has passed to another row since their authors looked.
 //!
 //! The row that such an author meant is no longer there. So the part is folded just as if nothing had the key: its update
-//! is kept as `RowDeleted`, its delete does nothing, and its reference finds no parent.
+//! is kept as `RowDeleted`, its delete does nothing, and its reference finds no parent. But if one write has deleted her row and
+//! inserted the other, that may have been an app's way of editing it. Her part then loses, and so all of it is kept.
 
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position, WriteId};
 
-use super::{Fold, verdict};
+use super::{Fold, merge::RowMerge, verdict};
 use crate::{
-    OpenedPart, Result, RowChange,
+    Loss, OpenedPart, Result, RowChange,
     key::Key,
     schema::{LATEST, Reference, Table},
     state::{deletions::vacated::KeyHistory, holders::Holder},
@@ -76,6 +77,23 @@ impl Fold<'_> {
             }
         }
         Ok(positions.into_iter().min())
+    }
+}
+
+impl RowMerge<'_> {
+    /// For a part that has missed the passing of this key in its own audience. An undo or a restore may name a row whose
+    /// reference is to be nulled so.
+    pub(super) fn refuse_if_replaced(&self, key: &Key) -> Result<()> {
+        if !self.is_an_edit {
+            return Ok(());
+        }
+        let history = KeyHistory::new(self.fold.tables, self.audience);
+        let passed_at = history.holder(key.into())?.unwrap_or_default().passed_at;
+        match history.first_vacated(key.into(), passed_at)? {
+            Some(it) if it.at == passed_at && it.is_replaced => Err(Loss::ChangedSinceRead
+                .because("a row that it changes or references has been deleted, and another inserted in its place")),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -175,6 +175,9 @@ impl RowMerge<'_> {
                 if !self.leads_to_another_row(link, linked)? {
                     continue;
                 }
+                if linked.parent_audience == self.audience {
+                    self.refuse_if_replaced(&link.1)?;
+                }
                 self.links_to_replaced.insert(link.clone());
             }
             match self.catalog.reference(link.0).on_delete {

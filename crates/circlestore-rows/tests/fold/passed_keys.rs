@@ -78,7 +78,13 @@ fn an_undo_gives_no_child_to_the_row_that_has_its_parents_key() {
 fn an_undo_gives_the_children_back_once_their_parent_is_as_it_was_or_if_it_was_only_updated() {
     for (writes, child) in [
         (&["REPLACE INTO bed VALUES (1, 'Rosa')"][..], "saline|Rosa"),
-        (&[REPLACE, "UPDATE bed SET patient = 'Rosa'"], "saline|Rosa"),
+        (
+            &[
+                REPLACE,
+                "DELETE FROM bed; INSERT INTO bed VALUES (1, 'Rosa')",
+            ],
+            "saline|Rosa",
+        ),
         (&[REPLACE, DISCHARGE], "saline|Rosa"),
         (
             &["UPDATE bed SET patient = 'Rose'; DELETE FROM drip"],
@@ -93,17 +99,83 @@ fn an_undo_gives_the_children_back_once_their_parent_is_as_it_was_or_if_it_was_o
 }
 
 #[test]
-fn a_replacement_that_was_restored_gets_no_child_by_an_undo_and_is_an_update_to_late_writes() {
+fn a_replacement_that_was_restored_gets_no_child_by_an_undo() {
     let mut device = ward();
     let replace = device.make(REPLACE);
-    let late = device.make("INSERT INTO lamp VALUES ('lamp', 1)");
     device.write("UPDATE bed SET patient = 'Rose' WHERE number = 1");
     assert_eq!(device.loss(&replace), Some(Loss::ChangedSinceRead));
     let again = device.rows.resolver().draft_restoration(replace.id, None);
     let again = Entry::new(again.unwrap().parts);
-    assert_eq!((device.loss(&again), device.loss(&late)), (None, None));
+    assert_eq!(device.loss(&again), None);
     assert_eq!(device.undo(&again, BEN), (0, 2));
-    assert_eq!(device.read(CHILDREN), ["lamp|Ivy"]);
+    assert_eq!(device.read(CHILDREN), [""; 0]);
+}
+
+#[test]
+fn an_update_that_was_restored_is_no_replacement() {
+    let mut device = ward();
+    let update = device.make_strict("UPDATE bed SET patient = 'Rose'; DELETE FROM drip");
+    device.write("UPDATE bed SET patient = 'Rosie'");
+    assert_eq!(device.loss(&update), Some(Loss::ChangedSinceRead));
+    let again = device.rows.resolver().draft_restoration(update.id, None);
+    let again = Entry::new(again.unwrap().parts);
+    assert_eq!(device.loss(&again), None);
+    assert_eq!(device.undo(&again, BEN), (1, 0));
+    assert_eq!(device.read(CHILDREN), ["saline|Rose"]);
+}
+
+#[test]
+fn an_undo_gives_no_child_to_a_later_row_of_its_parents_key_whatever_has_happened_to_that_row() {
+    const CONVERT: &str = "UPDATE drip SET bed = bed + 0";
+    const OMAR: &str = "REPLACE INTO bed VALUES (1, 'Omar')";
+    const MOVE: [&str; 2] = [
+        "UPDATE bed SET number = 9 WHERE number = 1",
+        "UPDATE bed SET number = 1 WHERE number = 2",
+    ];
+    for (before, after) in [
+        (
+            &[][..],
+            [&MOVE[..], &["INSERT INTO lamp VALUES ('lamp', 1)", REPLACE]].concat(),
+        ),
+        (&[], [&MOVE[..], &[DISCHARGE, OMAR, CONVERT]].concat()),
+        (
+            &[
+                DISCHARGE,
+                "INSERT INTO bed VALUES (1, 'Zed'); INSERT INTO drip VALUES ('saline', 1)",
+            ],
+            vec!["INSERT INTO lamp VALUES ('lamp', 1)", OMAR],
+        ),
+    ] {
+        let mut device = ward();
+        before.iter().for_each(|it| drop(device.write(it)));
+        let delete = device.write("DELETE FROM drip");
+        for &step in &after {
+            match step {
+                CONVERT => device.migrate(step),
+                _ => drop(device.write(step)),
+            }
+        }
+        assert_eq!(device.undo(&delete, BEN), (0, 1), "{after:?}");
+    }
+}
+
+#[test]
+fn a_row_that_a_migration_has_deleted_is_the_same_once_a_circles_restore_has_brought_it_back() {
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A, B]);
+    device.write("INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO chart VALUES ($A, 1, 1, NULL), ($B, 1, 1, NULL)");
+    let late = device.make("UPDATE bed SET patient = 'Rose'");
+    device.migrate("DELETE FROM bed");
+    let migration = device.read("SELECT write FROM circlestore_conflicts")[0].parse();
+    for circle in [A, B] {
+        let restore = (device.rows.resolver())
+            .draft_restoration(*migration.as_ref().unwrap(), Some(circle.into()));
+        assert_eq!(device.loss(&Entry::new(restore.unwrap().parts)), None);
+    }
+    device.fold(&device.converted(&late));
+    assert_eq!(
+        device.read("SELECT patient FROM bed JOIN chart ON bed = number"),
+        ["Rose"; 2]
+    );
 }
 
 #[test]
@@ -523,28 +595,129 @@ fn the_restore_of_a_write_that_builds_on_another_reaches_no_row_that_a_third_has
     }
 }
 
+#[test]
+fn a_late_write_reaches_a_row_that_is_back_by_way_of_other_keys_and_no_row_that_has_followed_it() {
+    for (last, is_hers) in [("Rosa", true), ("Omar", false)] {
+        let mut device = ward();
+        let late = device.make(INSULIN);
+        for (patient, number) in [
+            ("Rosa", 5),
+            ("Rosa", 6),
+            ("Rosa", 7),
+            ("Omar", 5),
+            (last, 1),
+        ] {
+            device.write(&format!(
+                "UPDATE bed SET number = {number} WHERE patient = '{patient}'"
+            ));
+        }
+        assert_eq!(device.loss(&late).is_none(), is_hers);
+    }
+}
+
+const ADMIT: &str = "DELETE FROM bed WHERE number = 1; INSERT INTO bed VALUES (1, 'Ruth')";
+const FOR_ROSA: [&str; 4] = [
+    INSULIN,
+    "INSERT INTO lamp VALUES ('lamp', 1)",
+    "UPDATE bed SET patient = 'Rose' WHERE number = 1",
+    DISCHARGE,
+];
+
+#[test]
+fn a_late_write_loses_by_name_to_a_row_that_one_write_has_inserted_in_the_place_of_its_own() {
+    const RENUMBER: &str = "INSERT INTO bed VALUES (9, 'Ruth'); DELETE FROM bed WHERE number = 1;
+        UPDATE bed SET number = 1 WHERE number = 9";
+    let ways = [ADMIT, RENUMBER, "REPLACE INTO bed VALUES (1, 'Ruth')"];
+    for (sql, admit) in FOR_ROSA
+        .into_iter()
+        .flat_map(|it| ways.map(|way| (it, way)))
+    {
+        let mut device = ward();
+        if !admit.starts_with("REPLACE") {
+            device.write("DELETE FROM drip");
+        }
+        let late = device.make(sql);
+        device.write(admit);
+        assert_eq!(device.loss(&late), Some(Loss::ChangedSinceRead), "{sql}");
+        assert_eq!(device.conflicts().len(), 1);
+        if let Ok(again) = device.rows.resolver().draft_restoration(late.id, None) {
+            device.fold(&Entry::new(again.parts));
+        }
+        assert_eq!(device.read("SELECT patient FROM bed"), ["Ruth", "Omar"]);
+        assert_eq!(device.read(CHILDREN), [""; 0]);
+        device.write(&sql.replace("Rosa", "Ruth").replace("'lamp'", "'new'"));
+    }
+}
+
+#[test]
+fn a_row_that_is_inserted_in_anothers_place_gets_nothing_that_was_written_for_that_one_meanwhile() {
+    for (sql, can_be_restored) in FOR_ROSA.into_iter().zip([false, false, true, true]) {
+        let mut device = ward();
+        let (late, for_rosa) = (device.make(ADMIT), device.make(INSULIN));
+        device.write(sql);
+        assert_eq!(device.loss(&late), Some(Loss::ChangedSinceRead), "{sql}");
+        assert!(device.conflicts().concat().contains("Ruth"));
+        let again = device.rows.resolver().draft_restoration(late.id, None);
+        assert_eq!(again.is_ok(), can_be_restored, "{sql}");
+        if let Ok(again) = again {
+            assert_eq!(device.loss(&Entry::new(again.parts)), None);
+            assert!(device.loss(&for_rosa).is_some());
+            assert_eq!(device.read("SELECT patient FROM bed"), ["Ruth", "Omar"]);
+        }
+    }
+}
+
+#[test]
+fn a_row_stays_the_same_if_it_is_saved_by_a_replace_that_takes_no_child_or_unchanged_or_under_its_own_uuid()
+ {
+    for save in [
+        "REPLACE INTO bed VALUES (1, 'Rose'); INSERT INTO drip VALUES ('saline', 1)",
+        "DELETE FROM bed WHERE number = 1; INSERT INTO bed VALUES (1, 'Rosa')",
+        "SAVEPOINT s; DELETE FROM bed; ROLLBACK TO s; REPLACE INTO bed VALUES (2, 'Ivy'), (1, 'Rosa')",
+    ] {
+        let mut device = ward();
+        let late = device.make("INSERT INTO lamp SELECT patient, number FROM bed");
+        device.write(save);
+        assert_eq!(device.loss(&late), None, "{save}");
+    }
+    let mut device = Device::new("CREATE TABLE note (id PRIMARY KEY, title, body)", &[]);
+    device.write("INSERT INTO note VALUES (uuid7(), 'a', 'b')");
+    let id = device.read("SELECT quote(id) FROM note").remove(0);
+    let late = device.make("UPDATE note SET title = 'A'");
+    device.write(&format!(
+        "DELETE FROM note; INSERT INTO note VALUES ({id}, 'a', 'B')"
+    ));
+    assert_eq!(device.loss(&late), None);
+    assert_eq!(device.read("SELECT title, body FROM note"), ["A|B"]);
+}
+
+#[test]
+fn a_circles_late_child_misses_a_store_row_that_one_write_has_inserted_in_its_parents_place() {
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+    device.write("INSERT INTO bed VALUES (1, 'Rosa')");
+    let late = device.make("INSERT INTO chart VALUES ($A, 1, 1, NULL)");
+    device.write(ADMIT);
+    assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
+    device.write("INSERT INTO chart VALUES ($A, 2, 1, NULL)");
+}
+
 // Known issue passed-3.
 #[test]
 #[should_panic(expected = "it counts as another row")]
-fn a_late_write_reaches_a_row_that_is_back_by_way_of_two_other_keys() {
-    let mut device = ward();
-    let late = device.make(INSULIN);
-    for number in [5, 6, 1] {
-        device.write(&format!(
-            "UPDATE bed SET number = {number} WHERE patient = 'Rosa'"
-        ));
+fn a_circles_late_child_reaches_the_second_row_of_a_store_key_once_that_is_back() {
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+    let admit = |device: &mut Device, patient| {
+        device.write(&format!("INSERT INTO bed VALUES (1, '{patient}')"));
+    };
+    admit(&mut device, "Ivy");
+    device.write(DISCHARGE);
+    admit(&mut device, "Rosa");
+    let late = device.make("INSERT INTO chart VALUES ($A, 1, 1, NULL)");
+    for patient in ["Zed", "Rosa"] {
+        device.write(DISCHARGE);
+        admit(&mut device, patient);
     }
     assert_eq!(device.loss(&late), None, "it counts as another row");
-}
-
-// Known issue passed-4.
-#[test]
-#[should_panic(expected = "it reaches the new row")]
-fn a_late_child_misses_a_row_that_one_write_has_inserted_in_its_parents_place() {
-    let mut device = ward();
-    let late = device.make(INSULIN);
-    device.write(&format!("{DISCHARGE}; INSERT INTO bed VALUES (1, 'Ruth')"));
-    assert!(device.loss(&late).is_some(), "it reaches the new row");
 }
 
 // Known issue K28.

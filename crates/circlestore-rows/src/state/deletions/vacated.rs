@@ -2,7 +2,7 @@
 //!
 //! The fold files a record for each key that a row leaves, however it does so: by a delete, a move, a new key, a migration
 //! or by being set aside. A row that then comes to the key is the same row if an undo or a restore of that write brings it,
-//! if it has just the values and the parents that it left with, or if it comes back from the key that it went to. Any other makes the key
+//! if it has just the values and the parents that it left with, or if it comes back from the keys that it went to. Any other makes the key
 //! [pass](crate::state::holders).
 //!
 //! A write can wait for longer than the retention. So when a record is forgotten, its key gets a [holder](Holder::of_forgotten)
@@ -32,6 +32,8 @@ use crate::{
 const COMPARED: usize = 8;
 /// Through how many of its departures a late write is traced back.
 const TRACED: usize = 64;
+/// Through how many other keys a row is followed.
+const FOLLOWED: usize = 16;
 
 /// One row's leaving one key.
 #[derive(Debug, Clone, Copy)]
@@ -45,6 +47,8 @@ pub(crate) struct Vacated {
     came_by: [WriteId; 2],
     /// `None` if the key is the row's own UUID.
     source: Option<KeySource>,
+    /// Whether the write that deleted the row has inserted another under its primary key.
+    pub(crate) is_replaced: bool,
 }
 
 impl Vacated {
@@ -61,11 +65,12 @@ impl Vacated {
         ]
         .concat();
         bytes.extend(self.source.into_iter().flat_map(|it| it.0));
+        bytes.extend(self.is_replaced.then_some(1));
         bytes
     }
 
     fn decode(bytes: &[u8]) -> Option<(ShortHash, Self)> {
-        let (&[key, at, since, trace, passed_by, arrived_by], source) = bytes.as_chunks() else {
+        let (&[key, at, since, trace, passed_by, arrived_by], rest) = bytes.as_chunks() else {
             return None;
         };
         let vacated = Self {
@@ -73,7 +78,8 @@ impl Vacated {
             since: Position(u64::from_be_bytes(since)),
             trace: ShortHash(trace),
             came_by: [passed_by, arrived_by].map(WriteId),
-            source: source.try_into().ok().map(KeySource),
+            source: rest.first_chunk().copied().map(KeySource),
+            is_replaced: rest.len() % size_of::<KeySource>() == 1,
         };
         Some((ShortHash(key), vacated))
     }
@@ -97,8 +103,8 @@ struct Arrival {
 /// The keys that one entry's rows leave and come to, in one audience.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(crate) struct KeyMoves {
-    /// Each with its [trace](Vacated::trace), and its [source](Vacated::source).
-    left: Vec<(ShortHash, ShortHash, Option<KeySource>)>,
+    /// Each with its [trace](Vacated::trace), its [source](Vacated::source), and whether it [is replaced](Vacated::is_replaced).
+    left: Vec<(ShortHash, ShortHash, Option<KeySource>, bool)>,
     arrivals: Vec<Arrival>,
     /// The position of the write whose rows it brings back.
     returns_from: Option<Position>,
@@ -152,7 +158,7 @@ fn source_of(catalog: &Catalog, table: &Table, row: &Row, key: ShortHash) -> Opt
 }
 
 /// Whether the row's primary key is a UUID that it does not have from a parent.
-fn has_its_own_uuid(table: &Table, row: &Row) -> bool {
+pub(crate) fn has_its_own_uuid(table: &Table, row: &Row) -> bool {
     table.sent_key().any(|id| {
         let is_a_reference = |it: &Reference| it.since == table.since && it.columns.contains(&id);
         row[id].as_uuid().is_some() && !table.references.iter().any(is_a_reference)
@@ -200,15 +206,18 @@ impl KeyMoves {
         let old_keys = BTreeMap::from_iter(new_keys.iter().map(|(old, new)| (new, old)));
         let mut unedited = BTreeSet::from_iter(new_keys.keys().chain(new_keys.values()));
         let mut add = |table: &Table, key: &Key, old: Option<&Row>, new: Option<&Row>| {
+            let is_replaced = new_keys.get(key) == Some(key);
             if let Some(row) = old {
-                let trace = (new_keys.get(key))
+                let trace = (new_keys.get(key).filter(|_| !is_replaced))
                     .map_or_else(|| values_of(catalog, table, at, row), ShortHash::from);
                 let keys = keys_of(catalog, table, at, row).into_keys();
-                self.left
-                    .extend(keys.map(|it| (it, trace, source_of(catalog, table, row, it))));
+                self.left.extend(
+                    keys.map(|it| (it, trace, source_of(catalog, table, row, it), is_replaced)),
+                );
             }
             if let Some(row) = new {
-                let rekeyed = old_keys.get(key).map(|&old| (old.into(), key.into()));
+                let rekeyed = (old_keys.get(key).filter(|_| !is_replaced))
+                    .map(|&old| (old.into(), key.into()));
                 let values = values_of(catalog, table, at, row);
                 let arrival = |(key, crosses)| Arrival {
                     key,
@@ -358,7 +367,7 @@ impl<'a> KeyHistory<'a> {
     /// Adds one entry.
     pub(crate) fn follow(&mut self, origin: Origin, moves: &KeyMoves) -> Result<()> {
         let (at, mut vacated) = (origin.position, Vec::with_capacity(moves.left.len()));
-        for &(key, trace, source) in &moves.left {
+        for &(key, trace, source, is_replaced) in &moves.left {
             let holder = self.holder(key)?.unwrap_or_default();
             let came_by = (holder.has_passed()).then_some([holder.passed_by, holder.arrived_by]);
             vacated.push((
@@ -369,6 +378,7 @@ impl<'a> KeyHistory<'a> {
                     came_by: came_by.unwrap_or_default(),
                     trace,
                     source,
+                    is_replaced,
                 },
             ));
         }
@@ -434,6 +444,18 @@ impl<'a> KeyHistory<'a> {
         Ok((is_another || returns_to_circles || former.is_some()).then_some(holder))
     }
 
+    /// Follows a row that has `left` one key for another, and returns the primary key that it leaves `now`, if it does.
+    fn key_left_at(&self, mut left: Vacated, now: Position) -> Result<Option<ShortHash>> {
+        for _ in 0..FOLLOWED {
+            match self.first_vacated(left.trace, left.at.next())? {
+                Some(next) if next.at == now => return Ok(Some(left.trace)),
+                Some(next) => left = next,
+                None => break,
+            }
+        }
+        Ok(None)
+    }
+
     /// When this very row left the key to which it comes, if it has had it before.
     fn own_departure(
         &self,
@@ -446,8 +468,7 @@ impl<'a> KeyHistory<'a> {
             for it in vacated {
                 // A row whose primary key changes keeps its other keys.
                 let stays = it.at == now && it.trace == new;
-                let left_again = || self.first_vacated(old, it.at.next());
-                if stays || it.trace == old && left_again()?.is_some_and(|next| next.at == now) {
+                if stays || self.key_left_at(*it, now)? == Some(old) {
                     return Ok(Some(*it));
                 }
             }
@@ -458,6 +479,13 @@ impl<'a> KeyHistory<'a> {
             && undone.at == at
         {
             return Ok(Some(undone));
+        }
+        // A migration leaves no trace to compare. But the key has had no other row that a restore could bring.
+        if let [only] = vacated
+            && moves.spells_out
+            && (only.trace, only.since) == (ShortHash::default(), Position::START)
+        {
+            return Ok(Some(*only));
         }
         let is_equal = |it: &&Vacated| it.at < now && it.trace == arrival.values;
         let Some(&equal) = vacated.iter().find(is_equal).filter(|_| !has_a_new_parent) else {
