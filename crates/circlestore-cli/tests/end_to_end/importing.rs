@@ -222,6 +222,28 @@ fn a_file_that_is_no_database_is_refused_before_a_folder_is_made() {
 }
 
 #[test]
+fn a_database_or_a_dump_that_is_cut_short_is_refused() {
+    let site = Site::new();
+    let relay = site.relay();
+    let sql = "CREATE TABLE dose (id INTEGER PRIMARY KEY, label); INSERT INTO dose VALUES (1, 'five grams');";
+    drop(database(&site, sql));
+    let whole = std::fs::read(site.path("app.db")).unwrap();
+    std::fs::write(site.path("app.db"), &whole[..whole.len() - 5]).unwrap();
+    assert_eq!(import(&site, &relay).error(), "StorageFailed");
+    let init = |ending: &str| {
+        let dump = site.file("dump.sql", format!("BEGIN TRANSACTION; {sql} {ending}"));
+        let words = [
+            "init", "--relay", &relay.url, "--schema", &dump, "--user", "ada",
+        ];
+        site.device("ada").run(&words)
+    };
+    for ending in ["", "ROLLBACK; -- due to errors"] {
+        assert_eq!(init(ending).error(), "UnsupportedSchema");
+    }
+    init("COMMIT;").ok();
+}
+
+#[test]
 fn a_reference_of_another_type_is_converted_and_the_digest_follows() {
     let site = Site::new();
     let relay = site.relay();

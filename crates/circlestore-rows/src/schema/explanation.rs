@@ -110,6 +110,11 @@ impl Problem {
                 "it would seem to apply, and change nothing",
                 "check that this is the right file, and that it has been saved",
             ),
+            Self::NeverCommitted => unsupported(
+                "this transaction is never committed",
+                "the file may be cut short, and SQLite would keep none of it",
+                "check that the file is whole, and end it with COMMIT",
+            ),
             Self::CommentRunsOn => unsupported(
                 "this comment's line ends in a carriage return alone",
                 "SQLite would take the lines after it for part of the comment",

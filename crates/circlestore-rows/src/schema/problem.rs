@@ -32,6 +32,7 @@ pub(super) enum Problem {
 
     Unreadable,
     NoStatement,
+    NeverCommitted,
     CommentRunsOn,
     UnusualSpace,
     /// The message of SQLite or of the parser.

@@ -2,13 +2,15 @@
 //!
 //! Only a file's author is held to this, so it decides no verdict.
 
+use sqlite3_parser::lexer::sql::TokenType::{TK_BEGIN, TK_COMMIT, TK_END};
+
 use super::{
     Schema, SchemaErrors, parse::source::SchemaSource, problem::Problem, report::ProblemReport,
 };
 
 impl Schema {
-    /// Fails if a schema or a migration has no statement, hides one in a comment by its line ends, or has a
-    /// name that only looks like two words.
+    /// Fails if a schema or a migration has no statement, hides one in a comment by its line ends, has a
+    /// name that only looks like two words, or never commits its transaction.
     pub fn proofread(sql: &str) -> Result<(), SchemaErrors> {
         let (source, mut report) = (SchemaSource::new(sql), ProblemReport::default());
         let mut gap_start = 0;
@@ -25,8 +27,14 @@ impl Schema {
             }
             gap_start = end;
         }
-        if report.is_clean() && source.problems.is_empty() && source.statements().is_empty() {
+        let statements = source.statements();
+        if report.is_clean() && source.problems.is_empty() && statements.is_empty() {
             report.add(0, Problem::NoStatement);
+        }
+        let last_bound =
+            (statements.iter()).rfind(|it| matches!(it.kind(0), TK_BEGIN | TK_COMMIT | TK_END));
+        if let Some(begin) = last_bound.filter(|it| it.is(0, TK_BEGIN)) {
+            report.add(begin.span().start, Problem::NeverCommitted);
         }
         report.conclude(sql)
     }

@@ -77,7 +77,10 @@ fn open_source(from: &Path) -> Result<ExistingDatabase> {
     let open = |name: &Path, flags| {
         let flags = flags | OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
         let connection = Connection::open_with_flags(name, flags);
-        ExistingDatabase::new(connection.map_err(circlestore_rows::Error::UnreadableSource)?)
+        let connection = connection.map_err(circlestore_rows::Error::UnreadableSource)?;
+        require_whole_pages(&connection, from)
+            .map_err(circlestore_rows::Error::UnreadableSource)?;
+        ExistingDatabase::new(connection)
     };
     // No absolute path can be taken for a URI.
     let from = fs::canonicalize(from).unwrap_or_else(|_| from.into());
@@ -98,6 +101,18 @@ fn open_source(from: &Path) -> Result<ExistingDatabase> {
             Ok(open(name.as_ref(), OpenFlags::SQLITE_OPEN_URI)?)
         }
         _ => Err(error.into()),
+    }
+}
+
+/// SQLite reads zeros for the end of a page that has been cut short.
+fn require_whole_pages(source: &Connection, file: &Path) -> rusqlite::Result<()> {
+    let page: u32 = source.pragma_query_value(None, "page_size", |row| row.get(0))?;
+    match fs::metadata(file) {
+        Ok(it) if it.len() % u64::from(page) != 0 => Err(rusqlite::Error::SqliteFailure(
+            rusqlite::ffi::Error::new(rusqlite::ffi::SQLITE_CORRUPT),
+            Some("the file ends inside a page, so it has been cut short or is no database".into()),
+        )),
+        _ => Ok(()),
     }
 }
 
