@@ -1,10 +1,8 @@
 # Checks of the operator's commands
 
 **Kills.** A preloaded library kills a command before its Nth sync, rename, deletion or write to a socket, for each N. That needs no crash points in the product.
-`backup` and `restore` between folders pass. `move` does not: see [archive-3](bugs/archive-3-a-killed-move-fails-when-repeated.md).
-
-The same test of a deletion is unfinished, and is not in the suite. In both of its runs, one row of `chunks` outlived the erasure, and it was not the other store's. Three tries by hand, with no kill, left none.
-The cause is not known. One guess is two simultaneous puts of one chunk, since the second gives the upload a new row and leaves the first.
+`backup` and `restore` between folders passed at once. `move` showed [archive-3](bugs/archive-3-a-killed-move-fails-when-repeated.md), and a deletion
+[deletion-1](bugs/deletion-1-a-chunk-outlives-its-store.md). All four are in the suite.
 
 **The upgrade.** `compatibility/fleet`, which `./run upgrade` starts, ran twice from 81ace2fc on a busy machine.
 

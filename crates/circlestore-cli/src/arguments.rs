@@ -45,6 +45,8 @@ pub enum Command {
     Backup(Box<backup::Backup>),
     /// Copy a backup to a relay's folder or to a cluster
     Restore(Box<backup::Restore>),
+    /// Choose the place for a new relay's mirror, once, before its first start
+    CreateMirror(relay::CreateMirror),
     /// Read a cluster's mirror back, and check that each store can be restored from it
     VerifyMirror(backup::VerifyMirror),
     /// Say whether the store has the newest format; if not, the next sync raises it

@@ -128,6 +128,7 @@ fn run(
     match command {
         Command::Demo(arguments) => demo::run(&arguments, output),
         Command::Relay(arguments) => relay::run(*arguments, output),
+        Command::CreateMirror(arguments) => relay::create_mirror(arguments, output),
         Command::Backup(arguments) => backup::backup(*arguments, output),
         Command::Restore(arguments) => backup::restore(*arguments, output),
         Command::VerifyMirror(arguments) => backup::verify_mirror(arguments, output),

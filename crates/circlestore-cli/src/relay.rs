@@ -1,9 +1,12 @@
-//! `relay`: serves until it is told to stop, and then drains.
+//! `relay`: serves until it is told to stop, and then drains. `create-mirror` prepares its first start.
 
 use std::sync::mpsc;
 
 use circlestore_cluster::{ClusterStorage, ClusteredRelay, Peering};
-use circlestore_relay::{AllowCreate, Config, Relay, StartError, engine::is_a_url};
+use circlestore_relay::{
+    Config, Relay, StartError,
+    engine::{is_a_url, mirror::Place},
+};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
 
@@ -62,7 +65,7 @@ pub fn run(
             let problem = "--data is a URL, and must be a folder; for a copy in S3, add --mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
-        if is_for_real_users(&config) && config.mirror.place.is_none() && !no_mirror {
+        if config.is_for_real_users() && config.mirror.place.is_none() && !no_mirror {
             let problem = "without a mirror, a lost disk loses saved writes; add --mirror PLACE, or accept that with --no-mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
@@ -77,12 +80,21 @@ pub fn run(
     Ok(())
 }
 
-/// Whether other machines can reach the relay, or it is set up as one behind a proxy would be.
-fn is_for_real_users(config: &Config) -> bool {
-    !config.listen.ip().is_loopback()
-        || config.names.iter().any(|name| !name.is_loopback())
-        || config.create_token_file.is_some()
-        || config.allow_create == Some(AllowCreate::Nobody)
+#[derive(clap::Args)]
+pub struct CreateMirror {
+    /// A folder, or s3://BUCKET/PREFIX
+    place: String,
+}
+
+pub fn create_mirror(CreateMirror { place }: CreateMirror, output: Output) -> Result<()> {
+    let runtime =
+        tokio::runtime::Runtime::new().map_err(CommandFailure::system("start threads"))?;
+    // There is no relay's folder that it could overlap.
+    runtime.block_on(async { Place::named(&place, "".as_ref())?.create_mirror().await })?;
+    output.reply(
+        json!({ "mirror": place }),
+        format_args!("A new relay can now start with --mirror {place}"),
+    )
 }
 
 /// Ends the wait for a signal once the relay can serve no more, and passes the reason on.

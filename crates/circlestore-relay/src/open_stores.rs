@@ -9,9 +9,9 @@ use std::{
     time::Duration,
 };
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{Position, StoreId, message::CloseReason};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{Notify, OnceCell};
 
 use crate::{
     Creation, Host, Unserved,
@@ -33,6 +33,8 @@ pub(crate) struct OpenStores {
     context: Arc<RelayContext>,
     creation: Creation,
     slots: Mutex<BTreeMap<StoreId, Arc<StoreSlot>>>,
+    doubts_its_engine: AtomicBool,
+    wrong_engine: Arc<Notify>,
 }
 
 impl OpenStores {
@@ -41,6 +43,8 @@ impl OpenStores {
             context,
             creation,
             slots: Mutex::default(),
+            doubts_its_engine: AtomicBool::new(false),
+            wrong_engine: Arc::default(),
         }
     }
 
@@ -92,6 +96,35 @@ impl OpenStores {
         let store = self.open(id).await?;
         store.log.catch_up().await?;
         Ok(Some(store).filter(|store| store.log.head().position.0 > 0))
+    }
+
+    /// Says that the engine may be empty only because the relay was given the wrong mirror.
+    pub(crate) fn doubt_the_engine(&self) {
+        self.doubts_its_engine.store(true, Ordering::Relaxed);
+    }
+
+    /// Ends once a device that has read a log has asked for it, while the engine is in doubt and has never had a store.
+    pub(crate) fn engine_proves_wrong(&self) -> impl Future<Output = ()> + use<> {
+        self.wrong_engine.clone().notified_owned()
+    }
+
+    /// What a device is told if its store was not found. One that hears that its store is unknown may found it anew.
+    pub(crate) async fn reason_for_absence(&self, has_read: Position) -> CloseReason {
+        if has_read == Position::START || !self.doubts_its_engine.load(Ordering::Relaxed) {
+            return CloseReason::UnknownStore;
+        }
+        // The relay may have only just started, so the engine is asked whether a store was deleted.
+        let engine = self.context.engine();
+        match (engine.stores().await, engine.restrictions().await) {
+            (Ok(stores), Ok(restrictions))
+                if stores.is_empty() && restrictions.deleted().is_empty() =>
+            {
+                self.wrong_engine.notify_one();
+                CloseReason::Unavailable
+            }
+            (Ok(_), Ok(_)) => CloseReason::UnknownStore,
+            _ => CloseReason::Unavailable,
+        }
     }
 
     /// A store that is open already.

@@ -347,6 +347,84 @@ fn a_restore_that_is_killed_at_any_step_can_be_repeated_and_leaves_its_stores_st
     assert!(kills > 10);
 }
 
+/// How many rows each table has that holds part of a store.
+fn rows_of_stores(site: &Site) -> Vec<(&'static str, i64)> {
+    let files = [
+        ("relay/log.sqlite", &["records", "streams", "wraps"][..]),
+        (
+            "relay/chunk_store.sqlite",
+            &["uploads", "chunks", "anchors", "receipts"],
+        ),
+    ];
+    let mut rows = Vec::new();
+    for (file, tables) in files {
+        let file = rusqlite::Connection::open(site.path(file)).unwrap();
+        for table in tables {
+            let count =
+                file.query_one(&format!("SELECT count(*) FROM {table}"), [], |it| it.get(0));
+            rows.push((*table, count.unwrap()));
+        }
+    }
+    rows
+}
+
+#[test]
+fn a_deletion_that_is_killed_at_any_step_leaves_nothing_of_its_store_and_all_of_the_other() {
+    let mut host = Host::new(false);
+    let [deleted, kept] = &host.stores;
+    host.run(&["stores", "suspend", deleted, "--data=relay"])
+        .ok();
+    host.relay.stop();
+    let (alone, delete) = (
+        Site::new(),
+        ["stores", "delete", deleted, "--yes", "--data=relay"],
+    );
+    host.run(&[
+        "backup",
+        alone.path("relay").to_str().unwrap(),
+        "--store",
+        kept,
+        "--data=relay",
+    ])
+    .ok();
+    let (contents, rows) = (checked_contents(&alone, "relay"), rows_of_stores(&alone));
+    for kills_the_relay in [false, true] {
+        let kills = at_each_step(|step| {
+            let site = Site::new();
+            copy_folder(&host.site.path("relay"), &site.path("relay"));
+            let run = |words: &[&str]| Ran::of(&mut command_in(&site, words)).ok();
+            let is_erased = || {
+                !run(&["stores", "list", "--data=relay"])
+                    .to_string()
+                    .contains(deleted)
+            };
+            let was_killed = if kills_the_relay {
+                run(&delete);
+                let mut relay = step.spawn(&mut Relay::new(site.path("relay")).command());
+                eventually("it is killed or done", || relay.has_ended() || is_erased());
+                relay.has_ended()
+            } else {
+                step.spawn(&mut command_in(&site, &delete))
+                    .wait()
+                    .was_killed()
+            };
+            run(&delete);
+            let mut relay = site.relay();
+            eventually("it is erased", is_erased);
+            relay.stop();
+            assert_eq!(rows_of_stores(&site), rows, "{}", step.number);
+            assert_eq!(
+                checked_contents(&site, "relay"),
+                contents,
+                "{}",
+                step.number
+            );
+            was_killed
+        });
+        assert!(kills > 1);
+    }
+}
+
 #[test]
 fn an_empty_folder_neither_leaves_a_mirror_nor_founds_one_beneath_a_mount_point() {
     let mut host = Host::new(true);
@@ -523,7 +601,53 @@ fn an_empty_relay_that_was_given_the_wrong_place_heals_once_it_is_given_the_righ
     assert_eq!(host.admins[0].invite("ben").count("item"), 1);
 }
 
-/// Such a start is the same as a relay's first. See `journal/bugs/known-28-an-unmounted-mirror-is-founded-anew.md`.
+#[test]
+fn an_empty_relay_for_real_users_founds_a_mirror_only_where_its_operator_has_created_one() {
+    let mut host = Host::new(true);
+    host.lose_the_disk();
+    let relay = |folder: &str, place: &str| {
+        let mirror = format!("--mirror={}", host.site.path(place).display());
+        Relay::new(host.site.path(folder)).with(&[&mirror, "--name=relay.example"])
+    };
+    for _ in 0..2 {
+        assert_eq!(
+            relay("relay", "elsewhere").try_start(),
+            Err("BadMirror".into())
+        );
+    }
+    relay("relay", "disk/mirror").start();
+    assert_eq!(host.list("relay").len(), 2);
+    for (folder, place) in [("second", "elsewhere"), ("third", "disk/mirrors")] {
+        host.run(&["create-mirror", place]).ok();
+        relay(folder, place).start();
+    }
+}
+
+#[test]
+fn an_empty_relay_calls_no_store_unknown_on_a_mirror_that_it_has_founded_unasked() {
+    let mut host = Host::new(true);
+    let write = host.admins[0].write("INSERT INTO item (id) VALUES ('later')");
+    // The second start finds the mirror that the first has founded.
+    for _ in 0..2 {
+        host.start_anew_with("disk/elsewhere").unwrap();
+        assert_ne!(
+            host.admins[0].error(&["sync", "--timeout=5"]),
+            "UnknownStore"
+        );
+        let ended = host.relay.process.take().unwrap().wait();
+        assert!(!ended.status.success() && ended.stdout.contains("BadMirror"));
+        host.relay.start();
+    }
+    host.admins[0].sync();
+    assert_eq!(host.admins[0].outcome(&write), "applied");
+
+    let ben = host.admins[0].invite("ben");
+    host.run(&["create-mirror", "disk/elsewhere"]).ok();
+    host.start_anew_with("disk/elsewhere").unwrap();
+    assert_eq!(ben.error(&["sync"]), "UnknownStore");
+}
+
+/// On loopback, such a start is the same as a relay's first. See `journal/bugs/known-28-an-unmounted-mirror-is-founded-anew.md`.
 #[test]
 #[should_panic(expected = "it has founded a new mirror")]
 fn an_empty_relay_founds_no_mirror_in_a_place_that_is_unlike_its_own() {

@@ -93,6 +93,14 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether other machines can reach the relay, or it is set up as one behind a proxy would be.
+    pub fn is_for_real_users(&self) -> bool {
+        !self.listen.ip().is_loopback()
+            || self.names.iter().any(|name| !name.is_loopback())
+            || self.create_token_file.is_some()
+            || self.allow_create == Some(AllowCreate::Nobody)
+    }
+
     /// A relay without TLS, and with the default limits.
     pub fn new(data: impl Into<PathBuf>, listen: SocketAddr) -> Self {
         let (names, tls_cert, tls_key, allow_create, create_token_file, limits) =

@@ -36,7 +36,7 @@ use crate::{
     Host, Hub,
     engine::{
         Embedded, Engine, OpenError,
-        mirror::{MirrorError, Mirrored},
+        mirror::{Certainty, MirrorError, Mirrored},
     },
     sequencer::{Alone, Router},
 };
@@ -113,13 +113,15 @@ impl Relay {
             embedded = mirroring::leave(embedded, id, place.as_ref(), config.nothing_lost).await?;
         }
         if let Some(place) = place {
-            place.check_is_not_misspelt(&embedded).await?;
+            let certainty = place
+                .check_is_meant(&embedded, config.is_for_real_users())
+                .await?;
             let mirrored =
                 mirroring::open(embedded, place, mirroring::settings(&config.mirror)).await?;
             if let Some(id) = &config.mirror.leave {
                 mirrored.close_unless_it_has_left(id).await?;
             }
-            return Self::start_mirrored(config, mirrored).await;
+            return Self::serve_mirror(config, mirrored, certainty).await;
         }
         embedded.require_no_mirror()?;
         let mut relay =
@@ -130,7 +132,22 @@ impl Relay {
 
     /// Starts a relay on a mirror that is open, and closes that when it shuts down or fails to start.
     pub async fn start_mirrored(config: Config, mirrored: Mirrored) -> Result<Self, StartError> {
-        match Self::start_with(config, Arc::new(mirrored.clone()), Arc::new(Alone)).await {
+        Self::serve_mirror(config, mirrored, Certainty::Known).await
+    }
+
+    async fn serve_mirror(
+        config: Config,
+        mirrored: Mirrored,
+        certainty: Certainty,
+    ) -> Result<Self, StartError> {
+        match Self::serve(
+            config,
+            Arc::new(mirrored.clone()),
+            Arc::new(Alone),
+            certainty,
+        )
+        .await
+        {
             Ok(mut relay) => {
                 mirroring::register_metrics(&mirrored, &relay.hub);
                 relay.mirrored = Some(mirrored);
@@ -149,6 +166,15 @@ impl Relay {
         engine: Arc<dyn Engine>,
         router: Arc<dyn Router>,
     ) -> Result<Self, StartError> {
+        Self::serve(config, engine, router, Certainty::Known).await
+    }
+
+    async fn serve(
+        config: Config,
+        engine: Arc<dyn Engine>,
+        router: Arc<dyn Router>,
+        certainty: Certainty,
+    ) -> Result<Self, StartError> {
         let (tls, creation) = (config.tls()?, config.creation()?);
         let cannot_listen = |error| StartError::Listen(config.listen, error);
         let (host, _threads) = TokioHost::new().map_err(cannot_listen)?;
@@ -156,6 +182,9 @@ impl Relay {
             listener::bind(config.listen, &host.sessions).map_err(cannot_listen)?;
         let host = Arc::new(host);
         let hub = Hub::new(engine, router, host.clone(), config.limits, creation);
+        if certainty == Certainty::Assumed {
+            hub.stores().doubt_the_engine();
+        }
         if let Some(url) = config.chunk_cache_url {
             hub.context()
                 .chunk_cache_url()
@@ -200,12 +229,16 @@ impl Relay {
         &self.hub
     }
 
-    /// Ends if the relay can serve no more, because another has taken its mirror.
+    /// Ends if the relay can serve no more, because another has taken its mirror, or that is the wrong one.
     pub fn failure(&self) -> impl Future<Output = MirrorError> + use<> {
         let mirrored = self.mirrored.clone();
+        let is_wrong = self.hub.stores().engine_proves_wrong();
         async move {
             match mirrored {
-                Some(mirrored) => mirrored.failure().await,
+                Some(mirrored) => tokio::select! {
+                    failure = mirrored.failure() => failure,
+                    () = is_wrong => MirrorError::NotCreated(mirrored.place().name()),
+                },
                 None => std::future::pending().await,
             }
         }

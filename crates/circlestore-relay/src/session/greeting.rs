@@ -82,7 +82,12 @@ pub(super) async fn greet(
         Opening::Checked => (stores.find(hello.store).await?, false),
         Opening::ToSend(store) => (Some(store), true),
     };
-    let store = store.ok_or(CloseReason::UnknownStore)?;
+    let Some(store) = store else {
+        return Err(stores
+            .reason_for_absence(hello.roster.position)
+            .await
+            .into());
+    };
     let log = &store.log;
     outlet.set_urgent(is_to_send);
     let identified = identify(log, &hello);

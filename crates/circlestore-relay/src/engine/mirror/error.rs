@@ -10,6 +10,12 @@ pub enum MirrorError {
     /// The place, or a setting that goes with it, makes no sense.
     #[error("{0} cannot be a mirror: {1}")]
     BadPlace(String, String),
+    /// Neither it nor the folder has a store, and no operator has said that both are new.
+    #[error(
+        "neither the --data folder nor {0} holds a store; if the relay's disk was lost, mount its mirror or correct --mirror, \
+         and if the mirror is to be new, run `circlestore create-mirror {0}`"
+    )]
+    NotCreated(String),
     /// It cannot be reached, refuses the relay's keys, or is full.
     #[error("cannot use the mirror at {0}: {1}")]
     Unavailable(String, #[source] Cause),
@@ -88,7 +94,7 @@ impl MirrorError {
     /// The error's public name.
     pub fn name(&self) -> &'static str {
         match self {
-            Self::BadPlace(..) => "BadMirror",
+            Self::BadPlace(..) | Self::NotCreated(_) => "BadMirror",
             Self::Unavailable(..) => "MirrorUnavailable",
             Self::Unconditional(_) => "MirrorUnsafe",
             Self::NotItsFolder(..)

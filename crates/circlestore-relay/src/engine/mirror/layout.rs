@@ -8,6 +8,7 @@
 //! floor                       the mirror's id, and the highest number of a batch that may have been deleted
 //! probe                       shows that the storage honours conditional writes
 //! identity                    in a folder, tells it from the bare mount point
+//! created                     says that an operator has chosen this place for a new mirror
 //! left                        says that its relay has gone on without it
 //! ```
 //!
@@ -32,6 +33,7 @@ const FLOOR: &str = "floor";
 
 /// Only a cluster's mirror has this object.
 pub(crate) const CLUSTER: &str = "cluster";
+pub(super) const CREATED: &str = "created";
 pub(super) const LEFT: &str = "left";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const PACKS: &str = "packs";

@@ -8,26 +8,20 @@ use std::path::{Path, is_separator};
 use itertools::Itertools;
 
 use super::{MirrorError, Place, s3};
-use crate::engine::{Embedded, Engine};
 
 /// Shorter words, and numbers, are how people tell their relays apart.
 const SHORTEST_WORD: usize = 4;
 
 impl Place {
-    /// Fails if a folder with no store would found a mirror here, next to one with nearly the same name.
-    pub(crate) async fn check_is_not_misspelt(&self, local: &Embedded) -> Result<(), MirrorError> {
-        let stores = local.stores().await;
-        let is_empty = stores.map_err(|error| local.unusable(error))?.is_empty();
-        let Some(address) = self.address.as_ref().filter(|_| is_empty) else {
+    /// Fails if this place, which is empty, is next to a mirror with nearly the same name.
+    pub(super) async fn check_is_not_misspelt(&self, data: &Path) -> Result<(), MirrorError> {
+        let Some(address) = &self.address else {
             return Ok(());
         };
-        if !matches!(self.is_a_relays().await, Ok(false)) {
-            return Ok(());
-        }
         for other in similar_addresses(address).await {
-            if holds_a_mirror(&other, local.path()).await {
+            if holds_a_mirror(&other, data).await {
                 let problem = format!(
-                    "it is empty, and {other} holds a mirror; correct the name, or give a new mirror one that is less like it"
+                    "it is empty, and {other} holds a mirror; correct the name, or run `circlestore create-mirror` if it is to be new"
                 );
                 return Err(MirrorError::BadPlace(self.name(), problem));
             }

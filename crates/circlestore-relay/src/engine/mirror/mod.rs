@@ -24,6 +24,7 @@ mod error;
 mod folder;
 #[cfg(feature = "testing")]
 pub mod forging;
+mod founding;
 mod layout;
 mod leaving;
 mod metrics;
@@ -45,6 +46,7 @@ use tokio::{
     time::{sleep_until, timeout},
 };
 
+pub(crate) use self::founding::Certainty;
 pub(crate) use self::layout::{CLUSTER, pack_up, passes_its_hash, unpack};
 use self::{
     applier::Applier,
@@ -186,6 +188,10 @@ impl Mirrored {
     /// Ends once it can serve no more, because another relay has taken the mirror or it was rolled back.
     pub async fn failure(&self) -> MirrorError {
         self.shared.status.failed().await
+    }
+
+    pub(crate) fn place(&self) -> &Place {
+        &self.shared.place
     }
 
     pub(crate) fn metrics(&self) -> &MirrorMetrics {
