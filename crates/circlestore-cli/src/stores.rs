@@ -74,6 +74,9 @@ pub fn run(command: StoresCommand, output: Output) -> Result<()> {
         tokio::runtime::Runtime::new().map_err(CommandFailure::system("start threads"))?;
     let change = |store, change: &dyn Fn(&mut Restriction)| {
         let restriction = runtime.block_on(restrict(&store, change))?;
+        if !restriction.is_deleted && restriction != Restriction::default() {
+            std::thread::sleep(Restrictions::LEASE);
+        }
         output.reply(
             to_json(store.store, restriction),
             format_args!(

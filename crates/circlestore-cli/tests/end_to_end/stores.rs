@@ -71,3 +71,35 @@ fn a_deleted_store_does_not_come_back_from_the_mirror() {
     assert!(is_gone());
     assert_eq!(ada.error(&["sync"]), "UnknownStore");
 }
+
+#[test]
+fn no_write_is_saved_once_the_command_that_suspends_its_store_has_ended() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let id = ada.field(&["status"], "store");
+    let stores = |verb| {
+        Ran::of(circlestore(&["stores", "--json", verb, &id, "--data"]).arg(&relay.data)).ok()
+    };
+    for _ in 0..3 {
+        ada.write("INSERT INTO item (id) VALUES (random())");
+        stores("suspend");
+        assert_eq!(ada.error(&["sync"]), "StoreSuspended");
+        stores("reinstate");
+        eventually("it is saved", || ada.run(&["sync"]).status.success());
+    }
+}
+
+#[test]
+fn a_relay_that_cannot_read_the_restrictions_saves_no_write_until_it_can() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let damaged = site.file("relay/restrictions", "damaged");
+    std::thread::sleep(circlestore_relay::engine::Restrictions::LEASE);
+    let write = ada.write("INSERT INTO item (id) VALUES ('held')");
+    assert!(!ada.run(&["sync", "--timeout=2"]).status.success());
+    assert_eq!(ada.outcome(&write), "pending");
+    std::fs::remove_file(damaged).unwrap();
+    ada.sync();
+}

@@ -1,13 +1,13 @@
 //! The stores whose writes this relay refuses on its operator's word.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use circlestore_protocol::{StoreId, message::Refusal};
 use parking_lot::RwLock;
 
 use crate::engine::Restrictions;
 
-/// How soon a write is tried again on a relay that has yet to read the restrictions.
+/// How soon a write is tried again on a relay that has not read the restrictions lately.
 const UNREAD_RETRY_MS: u32 = 100;
 
 #[derive(Default)]
@@ -15,7 +15,8 @@ pub(crate) struct RestrictedStores(RwLock<Known>);
 
 #[derive(Default)]
 struct Known {
-    are_unread: bool,
+    /// From this time of the host's on, an operator may have been told that others hold. None if nothing follows them.
+    expire_at: Option<Duration>,
     restrictions: Arc<Restrictions>,
     /// What the stores that have a quota took when they were last measured.
     bytes: BTreeMap<StoreId, u64>,
@@ -23,11 +24,11 @@ struct Known {
 
 impl RestrictedStores {
     /// Why the store's writes must wait, if they must.
-    pub fn refusal(&self, store: StoreId) -> Option<Refusal> {
+    pub fn refusal(&self, store: StoreId, now: Duration) -> Option<Refusal> {
         let known = self.0.read();
         let restriction = known.restrictions.of(store);
         let bytes = known.bytes.get(&store).copied().unwrap_or(0);
-        if known.are_unread {
+        if known.expire_at.is_some_and(|it| now >= it) {
             let retry_ms = UNREAD_RETRY_MS;
             Some(Refusal::Busy { retry_ms })
         } else if restriction.is_suspended {
@@ -41,9 +42,9 @@ impl RestrictedStores {
         self.0.read().restrictions.of(store).is_deleted
     }
 
-    /// Has every write wait until [`Self::set_restrictions`] is called.
-    pub fn await_restrictions(&self) {
-        self.0.write().are_unread = true;
+    /// Has every write wait from this time on, until a later one is given.
+    pub fn expire_at(&self, time: Duration) {
+        self.0.write().expire_at = Some(time);
     }
 
     pub fn restrictions(&self) -> Arc<Restrictions> {
@@ -51,9 +52,7 @@ impl RestrictedStores {
     }
 
     pub fn set_restrictions(&self, restrictions: Restrictions) {
-        let mut known = self.0.write();
-        known.restrictions = restrictions.into();
-        known.are_unread = false;
+        self.0.write().restrictions = restrictions.into();
     }
 
     pub fn set_size(&self, store: StoreId, bytes: u64) {

@@ -32,6 +32,10 @@ pub struct StoreSize {
 }
 
 impl Restrictions {
+    /// A relay admits no write by restrictions that it read longer ago than this. So this long after a change, every
+    /// relay follows it, even one that is paused or cut off.
+    pub const LEASE: std::time::Duration = std::time::Duration::from_secs(3);
+
     /// One store's.
     pub fn of(&self, store: StoreId) -> Restriction {
         self.0.get(&store).copied().unwrap_or_default()

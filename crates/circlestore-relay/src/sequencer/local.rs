@@ -308,7 +308,7 @@ impl Committer {
             now: context.host().now(),
             unix_ms: context.host().unix_ms(),
         };
-        admission.restrict(context.restricted().refusal(self.log.id()));
+        admission.restrict(context.restricted().refusal(self.log.id(), moment.now));
         let user = admission.user_behind(&queued.request);
         let (answer, full_records) = admission.handle(queued.request, &mut self.desk, moment);
         if let SequencerAnswer::Refused { refusal, .. } = answer {

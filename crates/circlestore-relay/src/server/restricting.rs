@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::{
     Alarm, Hub,
-    engine::{Engine, EngineError},
+    engine::{Engine, EngineError, Restrictions},
     store::Store,
 };
 
@@ -35,7 +35,7 @@ struct Measurement {
 
 /// Holds every write until the restrictions have been read, and then follows them for ever.
 pub(super) fn follow_restrictions(hub: Arc<Hub>) -> impl Future<Output = ()> {
-    hub.context().restricted().await_restrictions();
+    hub.context().restricted().expire_at(Duration::ZERO);
     async move {
         tokio::join!(
             read_restrictions(&hub),
@@ -48,10 +48,16 @@ pub(super) fn follow_restrictions(hub: Arc<Hub>) -> impl Future<Output = ()> {
 async fn read_restrictions(hub: &Hub) {
     let (context, mut was_failing) = (hub.context(), false);
     loop {
+        let asked_at = context.host().now();
         let outcome = context.engine().restrictions().await;
         let is_news = std::mem::replace(&mut was_failing, outcome.is_err()) != was_failing;
         match outcome {
-            Ok(restrictions) => context.restricted().set_restrictions(restrictions),
+            Ok(restrictions) => {
+                context.restricted().set_restrictions(restrictions);
+                context
+                    .restricted()
+                    .expire_at(asked_at + Restrictions::LEASE);
+            }
             Err(error) if is_news => tracing::warn!(%error, "cannot read the stores' restrictions"),
             Err(_) => {}
         }
@@ -62,7 +68,13 @@ async fn read_restrictions(hub: &Hub) {
             }
             hub.stores().close(store);
         }
-        sleep(if was_failing { RETRY_AFTER } else { LOOK_EVERY }).await;
+        // A read that has waited out an outage has used up its lease, and writes wait for the next.
+        let taken = context.host().now().saturating_sub(asked_at);
+        sleep(match was_failing {
+            true => RETRY_AFTER,
+            false => LOOK_EVERY.saturating_sub(taken),
+        })
+        .await;
     }
 }
 

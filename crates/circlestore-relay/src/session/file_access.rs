@@ -142,7 +142,7 @@ impl Caller {
         if !is_allowed {
             return Err(circlestore_protocol::Denial::Invalid.into());
         }
-        (context.restricted().refusal(log.id())).map_or(Ok(()), Err)?;
+        (context.restricted().refusal(log.id(), context.host().now())).map_or(Ok(()), Err)?;
         let charge = bytes.len().max(LEAST_CHARGE);
         self.spend(charge, 1)?;
         let work = Work::of_bytes(charge / RATE_SHARES, context.limits());
