@@ -12,7 +12,6 @@ Each store's relay was restored from a backup, and each was left at another stag
 import json
 import shutil
 import socket
-import subprocess
 import sys
 import tempfile
 import threading
@@ -20,10 +19,9 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-from rig import Device, Failed, Relay, archive, call, settle, try_to_sync  # noqa: E402
+from rig import Device, Failed, Relay, call, pack, settle, try_to_sync  # noqa: E402
 
 VERSION = int(sys.argv[1])
-ARCHIVE = archive(VERSION, "restarts")
 SCHEMA = """
 CREATE TABLE supply (id TEXT PRIMARY KEY, qty INTEGER NOT NULL /* merge: sum */);
 CREATE TABLE task (audience TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT NOT NULL,
@@ -140,12 +138,9 @@ def make(root: Path) -> None:
     (root / "expected.json").write_text(json.dumps({"team": team, "tasks": tasks}))
 
 
-if ARCHIVE.exists():
-    sys.exit(f"{ARCHIVE.name} exists, and a fixture never changes.")
 with tempfile.TemporaryDirectory() as scratch:
     stages = ["gate", "open", "owing", "ended"]
     for stage in stages:
         Path(scratch, stage).mkdir()
         make(Path(scratch, stage))
-    flags = ["-I", "zstd -19 --long", "--owner=0", "--group=0", "--exclude=*-shm"]
-    subprocess.run(["tar", *flags, "-cf", str(ARCHIVE), "-C", scratch, *stages], check=True)
+    pack(VERSION, "restarts", Path(scratch))

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** A device whose roster lacks the log's restart shares nothing with it. The relay and the device each check that.
 
-**Test.** Only the script that found it, which needs the program of version 6. No stored fixture has such a device.
+**Test.** Only the script that found it, which needs the program of version 6. No stored fixture has such a device. A fixture with a device that had missed the restart was tried, and passed without the fix too.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** They stay due until complete rosters have judged them.
 
-**Test.** Only the script that found it, which needs the program of version 6.
+**Test.** Only the script that found it, which needs the program of version 6. A fixture with a device that had followed the restart was tried, and passed without the fix too.
 
 **Cost.** None.

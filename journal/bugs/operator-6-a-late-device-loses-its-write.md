@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** It questions them as a resume does, and is offered to any device that proves nothing.
 
-**Test.** `a_store_of_version_6_recovers_from_any_stage_of_a_restart` no longer accepts a listed write. The updated device is covered only by the script that found it.
+**Test.** `a_store_of_version_6_recovers_from_any_stage_of_a_restart` no longer accepts a listed write. The updated device is in `compatibility/stores/check_latecomers.py`, which fails without that fix.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** The source stays awaited while the log has such steps.
 
-**Test.** Only the script that found it.
+**Test.** `a_member_accuses_no_relay_whose_log_has_the_pins_of_a_source_that_never_finished`, which fails without the fix.
 
 **Cost.** That circle cannot be loaded until it has resumed.

@@ -197,6 +197,11 @@ fn a_store_of_version_7_recovers_from_any_stage_of_a_restart() {
     run_check("check_restarts.py", 7);
 }
 
+#[test]
+fn devices_that_missed_a_restart_of_version_6_lose_no_write() {
+    run_check("check_latecomers.py", 6);
+}
+
 fn run_check(name: &str, version: u32) {
     let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../compatibility/stores");
     let check = fixtures.join(name);

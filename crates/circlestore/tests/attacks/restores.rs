@@ -46,3 +46,31 @@ pub fn sign_snapshot(stage: &mut Stage, signer: &mut Mallory, audience: Audience
     let snapshot = signer.change(stage, &Intent::Snapshot { audience, terms });
     force(stage, snapshot.entry);
 }
+
+/// Each backup is made while Ben, the circle's source, is part of the way through recovering from the loss before.
+#[test]
+fn a_member_accuses_no_relay_whose_log_has_the_pins_of_a_source_that_never_finished() {
+    use crate::resuming::{NOTES, note, resume, settle, texts, try_sync};
+
+    for entries in (1..=3).flat_map(|first| (1..=3).map(move |second| [first, second])) {
+        let (mut stage, [ada, ben, cleo], circle) = with_team();
+        let backup = stage.engine.backup();
+        run(&ben, &note(circle, "dose"));
+        stage.sync(&[&ben]);
+        resume(&mut stage, &backup, &[]);
+        for count in entries {
+            let length = stage.engine.full_records(ada.store()).len() + count;
+            let mut backup = None;
+            stage.crash_after(&ben, 150, |stage, _| {
+                if stage.engine.full_records(ada.store()).len() >= length {
+                    backup.get_or_insert_with(|| stage.engine.backup());
+                }
+            });
+            let backup = backup.unwrap_or_else(|| stage.engine.backup());
+            resume(&mut stage, &backup, &[]);
+        }
+        try_sync(&mut stage, &[&cleo]);
+        settle(&mut stage, &[&ben, &cleo, &ada]);
+        assert_eq!(texts(&cleo, NOTES), ["dose"], "{entries:?}");
+    }
+}
