@@ -17,7 +17,7 @@ Status: open. It is also K7 to K10, L1, L2, L12 and L13. K11 [is fixed](L16-a-co
 | A lost add or join is taken at a new position. | The removal that followed it may never return, and she then reads again. |
 | An original sends its write under a new number. | A source may hold it under the old one, so it could apply twice. |
 
-One part of K7 could be fixed, and has not been tried: a copy is given up for a lost column that it never used. That needs a search of its rows, conflicts, deleted rows and versions.
+One part of K7 [is fixed](K7-a-copy-is-given-up-for-an-unused-column.md).
 
 **Test.** Expected failures in `attacks/resuming/gaps.rs`.
 

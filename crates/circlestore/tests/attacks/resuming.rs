@@ -1,6 +1,7 @@
 //! A relay loses the end of its log, and devices go on.
 
 mod gaps;
+mod lost_columns;
 mod new_stores;
 
 use circlestore::{

@@ -7,7 +7,7 @@
 use circlestore_protocol::{Audience, Chain, Chunk, CircleId, Position, message::Mark};
 use circlestore_rows::Export;
 
-use super::{doubts::LostChanges, following::Parting, reports::chain_in_view};
+use super::{doubts::LostChanges, following::Parting, lost_columns, reports::chain_in_view};
 use crate::{
     Result,
     storage::{Database, Sql, missing_authors},
@@ -113,10 +113,8 @@ fn rests_on_writes_after(
     }
     let rows = database.rows();
     let has_half_a_write = chain.last() > cut && rows.sequences().spans_store_after(circle, cut)?;
-    // A copy names tables and columns by number, and the next migration gives a lost one's numbers to others.
-    let may_use_lost_columns = rows
-        .schema()
-        .is_some_and(|it| it.adds_to_circles_between(cut, chain.last()));
+    let may_use_lost_columns =
+        lost_columns::may_be_in_use(database, circle.into(), cut, chain.last())?;
     Ok(has_half_a_write || may_use_lost_columns || rows.is_tied_to_store_after(circle, cut)?)
 }
 

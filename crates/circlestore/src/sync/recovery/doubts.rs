@@ -64,7 +64,10 @@ impl LostChanges {
     /// Whether a circle's writes up to `last` may have been judged by any of them. A reset of keys reaches back.
     pub fn bear_on(&self, circle: Audience, last: Position) -> bool {
         let bears = |it: &StampedChange| {
-            it.position < last
+            // An anchor only vouches for a migration. What a copy owes to that is judged by the copy's content.
+            let change = it.entry.roster().map(|it| &it.change);
+            let is_an_anchor = matches!(change, Some(Change::Store(StoreChange::Anchor { .. })));
+            (it.position < last && !is_an_anchor)
                 || (it.entry.roster().and_then(|it| it.change.opening()))
                     .is_some_and(|it| !it.void.is_empty())
         };

@@ -16,6 +16,7 @@
 //! | `own_parts` | finds out which of the device's own writes a resumed audience has |
 //! | `own_writes` | queues the others again |
 //! | `forgotten_writes` | takes back the verdicts on those that it no longer keeps |
+//! | `lost_columns` | tells whether a circle's copy is whole without the columns of lost migrations |
 //! | `later_deletes` | keeps those that it sends again from bringing deleted rows back |
 //! | `lists` | keeps the rows that the log lacks, until their writes are back |
 //! | `doubts` | stops sealing where the log has lost a removal |
@@ -32,6 +33,7 @@ mod founding;
 mod later_deletes;
 mod lists;
 mod live;
+mod lost_columns;
 mod lost_tables;
 mod own_parts;
 mod own_writes;

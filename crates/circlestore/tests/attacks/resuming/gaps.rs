@@ -53,19 +53,9 @@ fn a_write_comes_back_by_itself_from_a_reader_who_returns_after_the_restart() {
 /// K7 and L2.
 #[test]
 #[should_panic(expected = "the copy is given up")]
-fn a_circles_copy_outlasts_a_lost_column_that_it_never_used() {
-    let (mut stage, [ada, ben, cleo], circle) = with_team();
-    let laptop = stage.link(&ada);
-    stage.sync(&[&laptop, &ada]);
-    let backup = stage.engine.backup();
-    laptop.migrate("ALTER TABLE note ADD unused").unwrap();
-    stage.sync(&[&laptop, &cleo]);
-    run(&cleo, &note(circle, "dose"));
-    stage.sync(&[&cleo, &ben]);
-    resume(&mut stage, &backup, &[]);
-    try_sync(&mut stage, &[&ben]);
-    ada.end_restart().unwrap();
-    settle(&mut stage, &[&ben, &ada]);
+fn a_circles_copy_outlasts_a_lost_column_that_it_has_used() {
+    let ben =
+        super::lost_columns::late_member_after_losing("extra", &["UPDATE note SET extra = 1"]);
     assert_eq!(texts(&ben, NOTES), ["dose"], "the copy is given up");
 }
 
