@@ -103,3 +103,31 @@ fn a_relay_that_cannot_read_the_restrictions_saves_no_write_until_it_can() {
     std::fs::remove_file(damaged).unwrap();
     ada.sync();
 }
+
+#[test]
+fn a_folder_that_has_deleted_a_store_does_not_erase_it_in_the_mirror_that_it_heals_from() {
+    let site = Site::new();
+    let mut first = site.relay();
+    let ada = site.store(&first.url, NOTES);
+    let id = &ada.field(&["status"], "store");
+    let run = |words: &[&str]| {
+        Ran::of((circlestore(&["--json"]).args(words)).current_dir(site.path(""))).ok()
+    };
+    run(&["stores", "suspend", id, "--data=relay"]);
+    run(&["backup", "export", "--store", id, "--data=relay"]);
+    run(&["stores", "delete", id, "--yes", "--data=relay"]);
+    eventually("it is erased", || {
+        !(run(&["stores", "list", "--data=relay"]).to_string()).contains(id)
+    });
+    first.stop();
+    run(&["restore", "export", "--data=second", "--nothing-lost"]);
+
+    let mirror = format!("--mirror={}", site.path("mirror").display());
+    for folder in ["second", "relay", "empty"] {
+        let mut relay = Relay::new(site.path(folder)).with(&[&mirror]).started();
+        ada.ok(&["relays", &relay.url]);
+        ada.write("INSERT INTO item (id) VALUES (random())");
+        ada.sync();
+        relay.kill();
+    }
+}

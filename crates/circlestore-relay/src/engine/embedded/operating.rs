@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     checked,
-    engine::{EngineError, Restriction, Restrictions, StoreSize},
+    engine::{Engine, EngineError, Restriction, Restrictions, StoreSize},
 };
 
 pub(super) const RESTRICTIONS: &str = "restrictions";
@@ -112,10 +112,25 @@ impl Embedded {
 
     /// For a folder that has healed, and whose own restrictions are therefore old or gone.
     pub(in crate::engine) async fn adopt_mirrored_restrictions(&self) -> Result<(), EngineError> {
-        let Some(mirrored) = self.mirrored_restrictions().await? else {
-            return Ok(());
+        let adopted = match self.mirrored_restrictions().await? {
+            Some(mirrored) => mirrored,
+            // A mirror of format 7 was told of none, so the folder's stay. But a deletion is of the log that its operator
+            // saw, and these logs are the mirror's.
+            None => {
+                let (mut own, stores) = (self.restrictions().await?, self.stores().await?);
+                let mut deleted = own.deleted();
+                deleted.retain(|store| stores.contains(store));
+                if deleted.is_empty() {
+                    return Ok(());
+                }
+                for store in deleted {
+                    tracing::warn!(%store, "this folder has deleted the store, but its mirror has not, so it is served");
+                    own.change(store, |it| *it = Restriction::default());
+                }
+                own
+            }
         };
-        self.blocking(|shared| change_restrictions(&shared.folder.path, |all| *all = mirrored))
+        self.blocking(|shared| change_restrictions(&shared.folder.path, |all| *all = adopted))
             .await
     }
 }
