@@ -255,3 +255,28 @@ fn a_deletion_whose_end_was_lost_with_two_disks_erases_nothing() {
     agency.restart_the_store();
     agency.goes_on_with(1);
 }
+
+#[test]
+fn a_relay_that_runs_during_a_loss_carries_out_no_deletion() {
+    let mut agency = Agency::new();
+    let id = &agency.ada.field(&["status"], "store");
+    agency.copy_logs(&["stores", "suspend", id]);
+    (agency.cluster.members.iter_mut()).for_each(|member| member.relay.stop());
+    // This is what the surviving etcd holds, if it has missed the store's reinstatement.
+    agency.copy_logs(&["stores", "delete", id, "--yes"]);
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let storage = agency.cluster.nodes.storage();
+    let engine = runtime.block_on(Clustered::connect(&storage)).unwrap();
+    runtime.block_on(engine.announce_loss()).unwrap();
+
+    let early = &mut agency.cluster.members[0].relay;
+    early.start();
+    // A relay erases a store 2 to 4 s after it has heard of the deletion.
+    std::thread::sleep(std::time::Duration::from_secs(10));
+    early.stop();
+    let restored = agency.copy_logs(&["restore", "--from-archive"]);
+    assert_eq!(restored["stores"][0]["store"], *id);
+    agency.copy_logs(&["stores", "reinstate", id]);
+    agency.restart_the_store();
+    agency.goes_on_with(1);
+}

@@ -1,6 +1,6 @@
 //! What an operator sees and changes in a cluster. The restrictions are one value in etcd.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::atomic::Ordering};
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::{EngineError, Restriction, Restrictions, StoreSize};
@@ -9,7 +9,7 @@ use etcd_client::{Compare, CompareOp, Txn, TxnOp};
 use super::{Clustered, OpenLogs};
 use crate::{
     archive::AtLeast,
-    etcd::{TransactionOutcome, unpack},
+    etcd::{LOSS_KEY, TransactionOutcome, unpack},
     fault::Fault,
 };
 
@@ -88,28 +88,37 @@ impl OpenLogs {
 
     /// Fails unless the store is deleted. Returns a condition that holds for as long as no restriction has changed.
     async fn still_deleted(&self, store: StoreId) -> Result<Compare, Fault> {
-        let read = |found: TransactionOutcome| {
-            let kept = found.read(0).first();
-            kept.map(|it| Ok((unpack::<Restrictions>(it)?, it.mod_revision())))
-                .transpose()
-        };
-        match self
-            .etcd
-            .run(Txn::new().and_then([TxnOp::get(KEY, None)]), 0, read)
-            .await?
-        {
-            Some((all, revision)) if all.of(store).is_deleted => {
+        match self.read_restrictions().await? {
+            (all, revision) if all.of(store).is_deleted => {
                 Ok(Compare::mod_revision(KEY, CompareOp::Equal, revision))
             }
             _ => Err(Fault::NotDeleted),
         }
     }
 
+    /// Returns them with their revision. A cluster that has lost data may have kept a deletion and lost the store's
+    /// return, so a relay is then told of no deletion.
+    async fn read_restrictions(&self) -> Result<(Restrictions, i64), Fault> {
+        let read = |found: TransactionOutcome| {
+            let kept = match found.read(0).first() {
+                Some(it) => (unpack::<Restrictions>(it)?, it.mod_revision()),
+                None => Default::default(),
+            };
+            Ok((kept, !found.read(1).is_empty()))
+        };
+        let txn = Txn::new().and_then([KEY, LOSS_KEY].map(|key| TxnOp::get(key, None)));
+        let (kept, has_a_loss) = self.etcd.run(txn, 0, read).await?;
+        match has_a_loss
+            && self.heeds_losses.load(Ordering::Relaxed)
+            && !kept.0.deleted().is_empty()
+        {
+            true => Err(Fault::MayHaveLostWrites),
+            false => Ok(kept),
+        }
+    }
+
     pub async fn restrictions(&self) -> Result<Restrictions, Fault> {
-        let all = self
-            .etcd
-            .change(KEY, |all: &mut Restrictions| all.clone())
-            .await?;
+        let (all, _) = self.read_restrictions().await?;
         // While a store is being erased, its archive and its log disagree.
         self.stopped
             .lock()
