@@ -77,6 +77,7 @@ impl ClusteredRelay {
         };
         tasks.spawn(server.run(port));
         tasks.spawn(heeding_losses);
+        tasks.spawn(logs.clone().note_storage_for_files());
         tasks.spawn(engine.clone().keep_copying_restrictions());
         tasks.spawn(archive_reach::compare(logs.clone(), holder.clone()));
         tasks.spawn(router.follow_peers(tls));

@@ -56,5 +56,5 @@ pub use limits::Limits;
 pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError};
 pub use transfer::{
     TransferError, check_checkpoints, end_copying, fill_from_copy, is_partly_copied,
-    is_within_a_copy, mark_as_restored, read_back, restore, transfer,
+    is_within_a_copy, mark_as_restored, prepare_transfer, read_back, restore, transfer,
 };

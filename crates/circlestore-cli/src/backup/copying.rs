@@ -11,6 +11,7 @@ use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{
     TransferError, end_copying,
     engine::{Embedded, Engine, EngineError, OperatedFolder, Restriction},
+    is_partly_copied, prepare_transfer, read_back,
     record::Tip,
     restore, transfer,
 };
@@ -102,12 +103,58 @@ impl Destination {
         only: Option<StoreId>,
         is_gated: impl Fn(StoreId) -> bool,
     ) -> Result<Vec<(StoreId, Tip)>> {
+        let take =
+            async |store, restriction| self.take(store, source, restriction, is_gated(store)).await;
+        let taken = self.each_store(source, folder, only, take).await?;
+        self.end_copying(&taken, &is_gated).await?;
+        Ok(taken)
+    }
+
+    /// As [`Self::take_folder`], for a folder whose relay would go on after a failure. No store may be served from both
+    /// places, so none is served here until all have been copied, and from then on no relay opens the folder.
+    pub async fn take_over_folder(
+        &self,
+        source: &Embedded,
+        folder: &Path,
+        is_gated: impl Fn(StoreId) -> bool,
+    ) -> Result<Vec<(StoreId, Tip)>> {
+        if !source.is_moving()? {
+            let prepare = async |store, restriction| {
+                let copy = prepare_transfer(store, source, self.engine());
+                self.receive(store, source, restriction, copy).await
+            };
+            let prepared = self.each_store(source, folder, None, prepare).await;
+            prepared.inspect_err(|_| {
+                tracing::warn!("no store has moved, and the old relay may be started again")
+            })?;
+            source.begin_moving()?;
+        }
+        let finish = async |store, restriction| {
+            let end = source.head(store).await.map_err(TransferError::Source)?;
+            let here = (self.engine().head(store).await).map_err(TransferError::Destination)?;
+            // An earlier try has finished this store, and its devices have gone on.
+            if here.position > end.position {
+                return Ok(end);
+            }
+            self.finish(store, source, restriction, is_gated(store))
+                .await
+        };
+        let taken = self.each_store(source, folder, None, finish).await?;
+        self.end_copying(&taken, &is_gated).await?;
+        Ok(taken)
+    }
+
+    async fn each_store(
+        &self,
+        source: &Embedded,
+        folder: &Path,
+        only: Option<StoreId>,
+        copy: impl AsyncFn(StoreId, Restriction) -> Result<Tip>,
+    ) -> Result<Vec<(StoreId, Tip)>> {
         let restrictions = source.restrictions().await.map_err(TransferError::Source)?;
         let (mut outcomes, engines) = (Outcomes::default(), [self.engine(), source]);
         for store in live_stores(source, only).await? {
-            let taken = self
-                .take(store, source, restrictions.of(store), is_gated(store))
-                .await;
+            let taken = copy(store, restrictions.of(store)).await;
             outcomes.add_unless_down(store, taken, &engines).await?;
         }
         for store in Contents::read(folder)?.lacking_in(source, only).await? {
@@ -117,13 +164,21 @@ impl Destination {
         if only.is_none() && is_unfinished(folder)? {
             return Err(CommandFailure::UnfinishedBackup(taken.len()));
         }
-        // Not before, since after a failure the source's relay may go on. A stopped store grows by its resume.
+        Ok(taken)
+    }
+
+    /// Only once all have succeeded, since another try may follow a failure. A stopped store grows by its resume.
+    async fn end_copying(
+        &self,
+        taken: &[(StoreId, Tip)],
+        is_gated: impl Fn(StoreId) -> bool,
+    ) -> Result<()> {
         for (store, _) in taken.iter().filter(|(store, _)| !is_gated(*store)) {
             end_copying(*store, self.engine())
                 .await
                 .map_err(TransferError::Destination)?;
         }
-        Ok(taken)
+        Ok(())
     }
 
     /// Copies a store here, with its suspension and its quota. If it `is_gated`, it is left stopped.
@@ -134,12 +189,41 @@ impl Destination {
         restriction: Restriction,
         is_gated: bool,
     ) -> Result<Tip> {
+        let copy = self.finish(store, source, restriction, is_gated);
+        self.receive(store, source, restriction, copy).await
+    }
+
+    /// Runs a store's `copy`. That skips the chunks which are here already, so they are read back and mended.
+    async fn receive<E: Into<CommandFailure>>(
+        &self,
+        store: StoreId,
+        source: &dyn Engine,
+        restriction: Restriction,
+        copy: impl Future<Output = Result<Tip, E>>,
+    ) -> Result<Tip> {
+        let (engine, failed) = (self.engine(), TransferError::Destination);
+        let is_new = engine.head(store).await.map_err(failed)? == Tip::default();
+        let is_an_update = !is_new || is_partly_copied(store, engine).await.map_err(failed)?;
         // A new store is restricted before any relay can serve it. One that is here already may turn out to have
         // gone on by itself, and must then be left alone.
-        let head = self.engine().head(store).await;
-        if head.map_err(TransferError::Destination)? == Tip::default() {
+        if is_new {
             self.add_restriction(store, restriction).await?;
         }
+        let end = copy.await.map_err(Into::into)?;
+        if is_an_update {
+            read_back(store, source, engine).await?;
+        }
+        Ok(end)
+    }
+
+    /// Copies what is not here yet, and lets relays open the store.
+    async fn finish(
+        &self,
+        store: StoreId,
+        source: &dyn Engine,
+        restriction: Restriction,
+        is_gated: bool,
+    ) -> Result<Tip> {
         let end = match is_gated {
             true => restore(store, source, self.engine()).await?,
             false => transfer(store, source, self.engine()).await?,

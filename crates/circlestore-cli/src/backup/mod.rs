@@ -176,7 +176,7 @@ pub fn move_to_cluster(
         }
         let destination = Destination::Cluster(cluster.clone());
         let moved = destination
-            .take_folder(&source, &from, None, |it| old.contains(&it))
+            .take_over_folder(&source, &from, |it| old.contains(&it))
             .await?;
         move_deletions(&source, &cluster).await?;
         source.retire().await?;

@@ -435,3 +435,96 @@ fn a_store_that_is_restored_at_once_after_its_deletion_is_served_by_every_relay(
     ada.ok(&["restart"]);
     write_through_each_relay();
 }
+
+#[test]
+fn a_move_that_fails_for_one_store_leaves_every_store_to_the_old_relay() {
+    let (cluster, elsewhere) = (Cluster::start(&[]), Site::new());
+    let mut old = cluster.site.relay();
+    let [ada, zed] = [&cluster.site, &elsewhere].map(|it| it.store(&old.url, SCHEMA));
+    let refused = &zed.field(&["status"], "store");
+    old.stop();
+    let copy_to_the_cluster = ["restore", "relay", "--store", refused, "CLUSTER"];
+    run(&cluster, &copy_to_the_cluster).ok();
+    delete(&cluster, refused, "CLUSTER");
+    let moved = run(&cluster, &["move", "relay", "CLUSTER"]);
+    assert_eq!(moved.error(), "StoreDeleted");
+
+    ada.ok(&["relays", &cluster.urls()[0]]);
+    let write = ada.write("INSERT INTO item VALUES ('bed', 1)");
+    assert!(!ada.run(&["sync", "--timeout=5"]).status.success());
+    assert_eq!(ada.outcome(&write), "pending");
+    old.start();
+    ada.ok(&["relays", &old.url]);
+    ada.sync();
+    old.stop();
+
+    run(&cluster, &["stores", "reinstate", refused, "CLUSTER"]).ok();
+    run(&cluster, &["move", "relay", "CLUSTER"]).ok();
+    // As if it had been killed before its last step.
+    fs::remove_file(cluster.site.path("relay/retired")).unwrap();
+    assert_eq!(old.try_start(), Err("FolderRetired".into()));
+    ada.ok(&["relays", &cluster.urls()[0]]);
+    ada.write("INSERT INTO item VALUES ('in the cluster', 1)");
+    eventually("it is saved", || ada.run(&["sync"]).status.success());
+    run(&cluster, &["move", "relay", "CLUSTER"]).ok();
+    assert_eq!(ada.invite("ben").count("item"), 2);
+}
+
+/// A cluster that keeps files in `share/files`, and a stopped relay with a store that has a photo.
+fn with_a_photo_to_move(site: &Site) -> (Cluster, Device, String) {
+    let cluster = Cluster::start(&[&files_in(site, "share/files")]);
+    let mut old = cluster.site.relay();
+    let ada = site.store(&old.url, SCHEMA);
+    let ben = ada.invite("ben");
+    let photo = put_a_photo(site, &ada);
+    ada.sync();
+    old.stop();
+    ben.ok(&["relays", &cluster.urls()[0]]);
+    (cluster, ben, photo)
+}
+
+fn files_in(site: &Site, place: &str) -> String {
+    format!("--files={}", site.path(place).display())
+}
+
+fn fetch(device: &Device, photo: &str) {
+    device.sync();
+    let out = device.folder.with_extension("out");
+    device.ok(&["file", "get", photo, "--out", out.to_str().unwrap()]);
+}
+
+#[test]
+fn a_move_stores_files_only_where_the_clusters_relays_keep_them() {
+    let site = Site::new();
+    let (cluster, ben, photo) = with_a_photo_to_move(&site);
+    eventually("the relays have marked their storage", || {
+        site.path("share/files/identity").exists()
+    });
+    let move_to = |place| {
+        run(
+            &cluster,
+            &["move", "relay", "CLUSTER", &files_in(&site, place)],
+        )
+    };
+    fs::create_dir(site.path("unmounted")).unwrap();
+    assert_eq!(move_to("unmounted/files").error(), "BadCluster");
+    assert_eq!(move_to("share/flies").error(), "CopyFailed");
+    move_to("share/files").ok();
+    fetch(&ben, &photo);
+}
+
+#[test]
+fn a_move_mends_a_photo_that_was_damaged_in_its_early_copy() {
+    let site = Site::new();
+    let (cluster, ben, photo) = with_a_photo_to_move(&site);
+    let files = &files_in(&site, "share/files");
+    run(&cluster, &["backup", "early", "--data=relay"]).ok();
+    run(&cluster, &["restore", "early", "CLUSTER", files]).ok();
+    let mut object = site.path("share/files/files");
+    while object.is_dir() {
+        object = object.read_dir().unwrap().next().unwrap().unwrap().path();
+    }
+    fs::write(object, "damaged").unwrap();
+    run(&cluster, &["move", "relay", "CLUSTER", files]).ok();
+    fetch(&ben, &photo);
+}

@@ -16,9 +16,9 @@ use circlestore_relay::engine::{
     EngineError, Upload,
     mirror::{MirrorError, Objects, Place},
 };
-use tokio::sync::OnceCell;
+use tokio::{sync::OnceCell, time::sleep};
 
-use super::OpenLogs;
+use super::{OpenLogs, SURVEY_EVERY};
 use crate::{JoinClusterError, fault::Fault};
 
 /// Claims and the indexes of small files are shorter than this. They stay in their rows.
@@ -35,17 +35,16 @@ pub(super) struct FileObjects {
 
 impl FileObjects {
     pub fn at(place: &str) -> Result<Self, JoinClusterError> {
-        match Place::named(place, Path::new("")) {
-            Ok(place) => Ok(Self {
-                objects: place.objects().clone(),
-                expected: OnceCell::new(),
-            }),
-            Err(error) => Err(JoinClusterError::Files(match error {
-                MirrorError::BadPlace(_, problem) => problem.into(),
-                MirrorError::Unavailable(_, cause) => cause.into(),
-                other => other.into(),
-            })),
-        }
+        let place = Place::named(place, Path::new("")).map_err(unusable)?;
+        Ok(Self {
+            objects: place.objects().clone(),
+            expected: OnceCell::new(),
+        })
+    }
+
+    /// For a command, which may run on a machine that has never had the relays' storage.
+    pub fn check_is_mounted(place: &str) -> Result<(), JoinClusterError> {
+        Place::check_is_mounted(place, None).map_err(unusable)
     }
 
     pub fn is_for(upload: &Upload) -> bool {
@@ -106,6 +105,15 @@ impl FileObjects {
 }
 
 impl OpenLogs {
+    /// Makes a relay's storage the cluster's, if that has none. Otherwise a command with the wrong place could be first.
+    pub(crate) async fn note_storage_for_files(self: Arc<Self>) {
+        let Some(files) = &self.files else { return };
+        let note = || self.expected_identity(files);
+        while files.expected.get_or_try_init(note).await.is_err() {
+            sleep(SURVEY_EVERY).await;
+        }
+    }
+
     /// The identity of the cluster's storage for files. It fails unless this relay's storage has that now.
     pub(super) async fn checked_identity(&self, files: &FileObjects) -> Result<Bytes, EngineError> {
         let expected = files
@@ -157,6 +165,14 @@ impl OpenLogs {
         let note = |it: &mut Option<Bytes>| it.get_or_insert_with(|| identity.clone()).clone();
         Ok(self.etcd.change(KEY, note).await?)
     }
+}
+
+fn unusable(error: MirrorError) -> JoinClusterError {
+    JoinClusterError::Files(match error {
+        MirrorError::BadPlace(_, problem) => problem.into(),
+        MirrorError::Unavailable(_, cause) => cause.into(),
+        other => other.into(),
+    })
 }
 
 fn folder_of(store: StoreId, upload: &Upload) -> String {

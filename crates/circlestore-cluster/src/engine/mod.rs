@@ -138,6 +138,9 @@ impl Clustered {
     pub async fn connect_as_destination(
         storage: &ClusterStorage,
     ) -> Result<Self, JoinClusterError> {
+        if let Some(place) = &storage.files {
+            FileObjects::check_is_mounted(place)?;
+        }
         let engine = Self::connect(storage).await?;
         let OpenLogs { archive, etcd, .. } = &*engine.logs;
         let unmarked = |fault| match fault {

@@ -100,6 +100,9 @@ impl Relay {
         config.mirror.check_is_mounted(&config.data)?;
         let place = config.mirror.place(&config.data)?;
         let mut embedded = open_when_free(&config.data).await?;
+        if embedded.is_moving()? {
+            return Err(OpenError::Moving(config.data).into());
+        }
         // Every write would wait for restrictions that cannot be read.
         let unusable = |error| OpenError::Unusable(config.data.clone(), error);
         embedded.restrictions().await.map_err(unusable)?;

@@ -84,7 +84,16 @@ pub async fn transfer(
     source: &dyn Engine,
     destination: &dyn Engine,
 ) -> Result<Tip, TransferError> {
-    copy(store, source, destination, false).await
+    copy(store, source, destination, Ending::Served).await
+}
+
+/// Does all of [`transfer`] but its last step, so the destination's relays serve no store that they did not before.
+pub async fn prepare_transfer(
+    store: StoreId,
+    source: &dyn Engine,
+    destination: &dyn Engine,
+) -> Result<Tip, TransferError> {
+    copy(store, source, destination, Ending::Unfinished).await
 }
 
 /// As [`transfer`], from a backup that may lack the end of the log.
@@ -95,7 +104,7 @@ pub async fn restore(
     backup: &dyn Engine,
     destination: &dyn Engine,
 ) -> Result<Tip, TransferError> {
-    copy(store, backup, destination, true).await
+    copy(store, backup, destination, Ending::Stopped).await
 }
 
 /// Stops a store as [`restore`] does, because its engine may have lost the end of its log. No relay
@@ -213,11 +222,19 @@ pub(crate) async fn read_state(
     Ok((trim_points, state))
 }
 
+/// The state in which a copy leaves its store.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Ending {
+    Served,
+    Stopped,
+    Unfinished,
+}
+
 async fn copy(
     store: StoreId,
     source: &dyn Engine,
     destination: &dyn Engine,
-    may_lack_its_end: bool,
+    ending: Ending,
 ) -> Result<Tip, TransferError> {
     let transfer = Transfer {
         store,
@@ -257,12 +274,15 @@ async fn copy(
             Some(manifest) => Err(LostChunk(store, manifest)),
             None => Ok(end),
         };
+        if ending == Ending::Unfinished {
+            return outcome;
+        }
         let mut finished = trim_points.unswept().with_copy_mark(CopyMark {
             is_complete: true,
             through: end.position,
         });
         (finished.halts).replace(&present.halts, &state);
-        if may_lack_its_end {
+        if ending == Ending::Stopped {
             finished.halts.stop(&state);
         }
         destination

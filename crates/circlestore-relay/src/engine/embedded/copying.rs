@@ -6,7 +6,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags};
 
 use super::{
     Embedded, OpenError,
-    folder::{CHUNK_STORE, DATABASE, RETIRED, WITNESS},
+    folder::{CHUNK_STORE, DATABASE, MOVING, RETIRED, WITNESS},
     operating::RESTRICTIONS,
 };
 use crate::engine::EngineError;
@@ -43,12 +43,23 @@ impl Embedded {
 
     /// Closes the folder for good, since its stores are now served from elsewhere.
     pub async fn retire(self) -> Result<(), OpenError> {
-        let folder = &self.0.folder;
-        folder
-            .retire()
-            .map_err(|error| OpenError::Unusable(folder.path.clone(), error.into()))?;
+        self.mark(RETIRED)?;
         self.close().await;
         Ok(())
+    }
+
+    /// Keeps relays out of the folder, since its stores are about to be served from elsewhere. It can still be copied.
+    pub fn begin_moving(&self) -> Result<(), OpenError> {
+        self.mark(MOVING)
+    }
+
+    /// Whether [`Self::begin_moving`] has ever been called.
+    pub fn is_moving(&self) -> Result<bool, OpenError> {
+        (self.path().join(MOVING).try_exists()).map_err(|error| self.unusable(error.into()))
+    }
+
+    fn mark(&self, name: &str) -> Result<(), OpenError> {
+        (self.0.folder.mark(name)).map_err(|error| self.unusable(error.into()))
     }
 }
 

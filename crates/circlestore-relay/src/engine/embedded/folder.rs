@@ -6,6 +6,7 @@
 //! witness        locked while a relay runs; holds, for each of the two, the number of a commit that was durable
 //! origin-*       named for its own creation and the log's last commit, so that a copy shows
 //! restrictions   the operator's quotas and suspensions, if there are any
+//! moving         there once a cluster has all the stores, and may serve some
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
 //! contents       in a backup, its stores and how much it has of each
@@ -27,6 +28,7 @@ use crate::engine::EngineError;
 
 pub(super) const DATABASE: &str = "log.sqlite";
 pub(super) const CHUNK_STORE: &str = "chunk_store.sqlite";
+pub(super) const MOVING: &str = "moving";
 pub(super) const RETIRED: &str = "retired";
 pub(super) const WITNESS: &str = "witness";
 
@@ -70,6 +72,9 @@ pub enum OpenError {
         "the stores in {0} have moved to a cluster; start the relay with --etcd and --postgres"
     )]
     Retired(PathBuf),
+    /// Some of its stores may have moved.
+    #[error("a cluster may be serving the stores in {0}; run `circlestore move` again, to its end")]
+    Moving(PathBuf),
     /// It has the mirror with this id, which would miss whatever was written without it.
     #[error(
         "{0} has a mirror, which would miss this change; start its relay with --mirror, or restore into an empty folder. \
@@ -91,7 +96,7 @@ impl OpenError {
             Self::InUse(_) => "FolderInUse",
             Self::Truncated { .. } => "LogTruncated",
             Self::Empty(_) => "NoLog",
-            Self::Retired(_) => "FolderRetired",
+            Self::Retired(_) | Self::Moving(_) => "FolderRetired",
             Self::Mirrored(..) => "FolderMirrored",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Unusable(_, EngineError::Full) => "DiskFull",
@@ -161,8 +166,9 @@ impl DataFolder {
         }
     }
 
-    pub fn retire(&self) -> io::Result<()> {
-        File::create(self.path.join(RETIRED))?.sync_all()?;
+    /// Creates an empty file, durably.
+    pub fn mark(&self, name: &str) -> io::Result<()> {
+        File::create(self.path.join(name))?.sync_all()?;
         self.sync()
     }
 

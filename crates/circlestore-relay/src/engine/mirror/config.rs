@@ -59,27 +59,9 @@ impl MirrorConfig {
         }
     }
 
-    /// Fails if the place is a folder that would have to be made inside an empty one, which is how a disk that is not
-    /// mounted looks. A relay whose own disk is new has no other way to tell that it has a mirror.
+    /// A relay whose own disk is new has no other way to tell that it has a mirror.
     pub(crate) fn check_is_mounted(&self, data: &Path) -> Result<(), MirrorError> {
-        let Some(name) = self.place.as_ref().filter(|it| !is_a_url(it.as_ref())) else {
-            return Ok(());
-        };
-        let [folder, data] = [name.as_ref(), data].map(|it| path::absolute(it).unwrap_or_default());
-        let is_empty = |it: &Path| it.read_dir().is_ok_and(|mut names| names.next().is_none());
-        match folder.ancestors().find(|it| it.exists()) {
-            Some(above) if above != folder && is_empty(above) && !data.starts_with(above) => {
-                let problem = format!(
-                    "it does not exist, and {} is empty; mount its disk, or create the folder if the mirror is to be new",
-                    above.display()
-                );
-                Err(MirrorError::Unavailable(
-                    name.clone(),
-                    Arc::new(io::Error::other(problem)),
-                ))
-            }
-            _ => Ok(()),
-        }
+        (self.place.as_ref()).map_or(Ok(()), |name| Place::check_is_mounted(name, Some(data)))
     }
 
     pub(crate) fn settings(&self) -> Settings {
@@ -122,6 +104,31 @@ impl Default for Settings {
             batches_in_a_pack: 1024,
             least_growth_bytes: 4 << 20,
             count_damaged_stores: None,
+        }
+    }
+}
+
+impl Place {
+    /// Fails if a place is a folder that would have to be made inside an empty one, which is how a disk that is not
+    /// mounted looks. The folder that is to hold `data` does not count.
+    pub fn check_is_mounted(name: &str, data: Option<&Path>) -> Result<(), MirrorError> {
+        if is_a_url(name.as_ref()) {
+            return Ok(());
+        }
+        let absolute = |it: &Path| path::absolute(it).unwrap_or_default();
+        let folder = absolute(name.as_ref());
+        let is_empty = |it: &Path| it.read_dir().is_ok_and(|mut names| names.next().is_none());
+        let holds_data = |it: &Path| data.is_some_and(|data| absolute(data).starts_with(it));
+        match folder.ancestors().find(|it| it.exists()) {
+            Some(above) if above != folder && is_empty(above) && !holds_data(above) => {
+                let problem = format!(
+                    "it does not exist, and {} is empty; mount its disk, or create the folder if it is to be new",
+                    above.display()
+                );
+                let cause = Arc::new(io::Error::other(problem));
+                Err(MirrorError::Unavailable(name.into(), cause))
+            }
+            _ => Ok(()),
         }
     }
 }
