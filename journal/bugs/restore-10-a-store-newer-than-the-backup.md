@@ -14,4 +14,4 @@ Returning the entry unasked would put a stub on any relay that is merely the wro
 
 **Test.** `attacks/resuming/new_stores.rs`, and `a_store_that_is_newer_than_the_backup_comes_back_only_with_the_operators_token`.
 
-**Cost.** One message, and `restart --token`. Only the founder's device can return roster changes.
+**Cost.** One message, and `restart --token`. Members' changes come back [on their word](returned-1-a-plain-restart-drops-a-circle-of-a-new-store.md).

@@ -11,7 +11,7 @@ use itertools::Itertools;
 use super::{
     RecoveryDesk,
     horizons::{leads_past, least_cut},
-    reports::{Followed, ReturnedChange},
+    reports::{Followed, ReturnedChange, Word},
     sources::Candidates,
 };
 use crate::state::LogState;
@@ -89,7 +89,19 @@ impl RecoveryDesk {
         };
         let has_the_source =
             |it: &&Followed| source.is_none_or(|own| own.shared_with(&it.terms) == own.through);
-        let believed = || marks.values().filter(|it| it.is_proven).chain(source);
+        // With no stamps to check, a member's history counts if it goes on from the furthest that an admin has read.
+        let proven = marks
+            .values()
+            .filter(|it| it.is_proven)
+            .max_by_key(|it| it.through);
+        let unread = self.reports.unread_by_admins();
+        let is_believed = |it: &&Followed| {
+            it.is_proven
+                || !it.terms.0.is_empty()
+                    && unread.contains(&it.through)
+                    && proven.is_some_and(|proven| proven.shared_with(&it.terms) == proven.through)
+        };
+        let believed = || marks.values().filter(is_believed).chain(source);
         let furthest_first = (believed().filter(extends_the_log))
             .filter(has_the_source)
             .sorted_by_key(|it| std::cmp::Reverse(it.through))
@@ -118,6 +130,33 @@ impl RecoveryDesk {
         history: &'a Followed,
         snapshots: Snapshots,
     ) -> Option<Continuation<'a>> {
+        // A revoked device can still sign a circle's change, and say that it came before the revocation.
+        let mut revoked = BTreeSet::new();
+        loop {
+            let (merged, mut authors) = self.merge_without(state, history, snapshots, &revoked)?;
+            authors.retain(|it| {
+                merged
+                    .rosters
+                    .store()
+                    .acting_user(*it, Rosters::NOW)
+                    .is_err()
+            });
+            if authors.is_empty() {
+                return Some(merged);
+            }
+            revoked.append(&mut authors);
+        }
+    }
+
+    /// The same, with the authors of the circles' changes that rest on members' word. It takes none by the `revoked`.
+    fn merge_without<'a>(
+        &'a self,
+        state: &'a LogState,
+        history: &'a Followed,
+        snapshots: Snapshots,
+        revoked: &BTreeSet<DeviceId>,
+    ) -> Option<(Continuation<'a>, BTreeSet<DeviceId>)> {
+        let mut authors = BTreeSet::new();
         let mut rosters = state.rosters().clone();
         let runs = (self.reports.changed_audiences().dedup()).map(|audience| {
             self.reports
@@ -130,9 +169,12 @@ impl RecoveryDesk {
         let mut last = state.tip().position;
         for it in changes {
             let (position, roster) = (it.change.position, it.change.entry.roster()?);
+            let unproven_author = (it.is_members_word() && roster.audience != Audience::Store)
+                .then_some(it.change.entry.author);
             // A circle's change is judged by the store's roster at its position.
             let can_be_judged = last < position
                 && position < FURTHEST
+                && unproven_author.is_none_or(|it| !revoked.contains(&it))
                 && !broken.contains(&Audience::Store)
                 && !broken.contains(&roster.audience)
                 && (roster.audience == Audience::Store
@@ -159,13 +201,15 @@ impl RecoveryDesk {
             }
             last = position;
             returned.push((position, entry));
+            authors.extend(unproven_author);
         }
-        Some(Continuation {
+        let continuation = Continuation {
             terms: Cow::Borrowed(&history.terms),
             returned,
             rosters: Cow::Owned(rosters),
             position: last.max(history.through),
-        })
+        };
+        Some((continuation, authors))
     }
 
     /// Whether a circle's change is known to have been in the log at the history's last resume, if it came before that.
@@ -242,7 +286,7 @@ impl<'a> Continuation<'a> {
 /// A genuine stamp shows that a sequencer has checked the signature and the size.
 fn checked(rosters: &Rosters, returned: &ReturnedChange) -> Option<VerifiedEntry> {
     let entry = returned.change.entry.clone();
-    if returned.is_genuine {
+    if returned.word == Word::Stamp {
         let signer = rosters.signer(&entry).ok()?;
         return Some(entry.trust(rosters.id(), signer));
     }

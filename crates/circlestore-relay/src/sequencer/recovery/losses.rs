@@ -34,7 +34,10 @@ impl RecoveryDesk {
                     .filter(|(_, claim)| !has_other_history(state, claim))
                     .filter_map(|(device, claim)| Some((device, claim.copy.as_ref()?)))
             };
-            let own = copies().flat_map(|(_, copy)| &copy.own).copied();
+            // An author whose place in the audience does not come back can send nothing there.
+            let authors = copies()
+                .filter(|(device, _)| rosters.access(*device, audience, Rosters::NOW).is_some());
+            let own = authors.flat_map(|(_, copy)| &copy.own).copied();
             let sent_again = BTreeSet::from_iter(own.filter(|it| *it > kept.cut));
             let sent_again = Vec::from_iter(sent_again);
             let safe_through = |last: Position| {

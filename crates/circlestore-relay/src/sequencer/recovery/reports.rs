@@ -1,12 +1,18 @@
 //! What devices have reported, as far as it can be believed.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
 
 use circlestore_protocol::{
     Audience, AudienceReport, CopyReport, DeviceId, Head, LogTerms, Position, Rosters,
     StampedChange, Term,
 };
 
+use super::continuation::SKIP;
 use crate::{
     record::encoded_len,
     state::{Evidence, LogState},
@@ -48,8 +54,26 @@ pub(super) struct ReturnedChange {
     pub change: StampedChange,
     /// The term that it was in, which stands for the whole history up to there.
     term: Option<Term>,
-    /// If not, an admin's device has only said so, and nobody has checked its signature.
-    pub is_genuine: bool,
+    pub word: Word,
+}
+
+/// Whose word it is that a change was in the log. Without a stamp, nobody has checked its signature.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Word {
+    Stamp,
+    Admin,
+    /// Those that have returned it. The log has lost the secret for stamps, and does not know them as admins.
+    Members(BTreeSet<DeviceId>),
+}
+
+impl ReturnedChange {
+    fn is_in(&self, terms: &LogTerms) -> bool {
+        terms.through(self.change.position).last() == self.term.as_ref()
+    }
+
+    pub fn is_members_word(&self) -> bool {
+        matches!(self.word, Word::Members(_))
+    }
 }
 
 #[derive(Default)]
@@ -57,6 +81,8 @@ pub(super) struct Reports {
     claims: BTreeMap<Audience, BTreeMap<DeviceId, AudienceClaim>>,
     /// How far each device had read before it followed a resume.
     lost_marks: BTreeMap<DeviceId, Followed>,
+    /// The furthest of those that is proven.
+    furthest_proven: Option<Position>,
     /// Each under its roster and the position of the change before it. Several histories may continue
     /// from there.
     changes: BTreeMap<(Audience, Position), Vec<ReturnedChange>>,
@@ -64,6 +90,8 @@ pub(super) struct Reports {
     histories: Vec<Arc<LogTerms>>,
     unknown_claims: usize,
     changes_bytes: usize,
+    /// Members' word has room of its own, so that it crowds out no other.
+    members_bytes: usize,
 }
 
 impl Followed {
@@ -103,31 +131,82 @@ impl Reports {
         &self.lost_marks
     }
 
-    /// The change that came after `previous` in one history of a roster.
-    pub fn change_after(
+    /// The changes that are said to have come after `previous` in some history of a roster.
+    fn rivals(&self, audience: Audience, previous: Position) -> &[ReturnedChange] {
+        self.changes
+            .get(&(audience, previous))
+            .map_or(&[], Vec::as_slice)
+    }
+
+    /// The change that came after `previous` in one history of a roster, by a stamp or an admin's word.
+    fn proven_change_after(
         &self,
         audience: Audience,
         previous: Position,
         terms: &LogTerms,
     ) -> Option<&ReturnedChange> {
-        let candidates = self.changes.get(&(audience, previous))?.iter();
+        let candidates = self.rivals(audience, previous).iter();
         // If there are two, a resume between them has left the earlier out.
-        (candidates.filter(|it| terms.through(it.change.position).last() == it.term.as_ref()))
+        (candidates.filter(|it| !it.is_members_word() && it.is_in(terms)))
             .max_by_key(|it| it.change.position)
     }
 
-    /// The unbroken run of changes that continues a roster of the log in one history.
+    /// The unbroken run of changes that continues a roster of the log in one history. Members' word counts for a
+    /// change that no admin's device can have read, unless anybody has returned another in its place.
     pub fn run_of<'a>(
         &'a self,
         audience: Audience,
         rosters: &Rosters,
         terms: &'a LogTerms,
     ) -> impl Iterator<Item = &'a ReturnedChange> + use<'a> {
-        let last = rosters.chain(audience).map(|it| it.last());
-        let first = self.change_after(audience, last.unwrap_or_default(), terms);
-        std::iter::successors(first, move |it| {
-            self.change_after(audience, it.change.position, terms)
+        let unread = self.unread_by_admins();
+        self.run_with(audience, rosters, terms, move |rivals| match rivals {
+            [only] if unread.contains(&only.change.position) => Some(only),
+            _ => None,
         })
+    }
+
+    /// Where the run ends that a device need not return. Only its own word stands for it there, so that it can
+    /// contradict another's.
+    pub fn reached_by(
+        &self,
+        device: DeviceId,
+        audience: Audience,
+        rosters: &Rosters,
+        terms: &LogTerms,
+    ) -> Option<Position> {
+        let run = self.run_with(audience, rosters, terms, |rivals| {
+            let is_own = |it: &&ReturnedChange| matches!(&it.word, Word::Members(all) if all.contains(&device));
+            rivals.iter().find(is_own)
+        });
+        run.last().map(|it| it.change.position)
+    }
+
+    /// Where nothing is proven, it goes on with the change that `pick` takes of all that are said to come next.
+    fn run_with<'a, F: Fn(&'a [ReturnedChange]) -> Option<&'a ReturnedChange>>(
+        &'a self,
+        audience: Audience,
+        rosters: &Rosters,
+        terms: &'a LogTerms,
+        pick: F,
+    ) -> impl Iterator<Item = &'a ReturnedChange> + use<'a, F> {
+        let after = move |previous| {
+            (self.proven_change_after(audience, previous, terms))
+                .or_else(|| pick(self.rivals(audience, previous)).filter(|it| it.is_in(terms)))
+        };
+        let last = rosters.chain(audience).map(|it| it.last());
+        std::iter::successors(after(last.unwrap_or_default()), move |it| {
+            after(it.change.position)
+        })
+    }
+
+    /// The positions at which members' word counts. It ends short of any resume, so that a made-up position uses up
+    /// little of the log.
+    pub fn unread_by_admins(&self) -> Range<Position> {
+        match self.furthest_proven {
+            Some(read) => read.next()..Position(read.0.saturating_add(SKIP / 2)),
+            None => Range::default(),
+        }
     }
 
     /// The audiences for which some change has been returned. One may be named several times in a row.
@@ -135,14 +214,43 @@ impl Reports {
         self.changes.keys().map(|(audience, _)| *audience)
     }
 
-    /// The positions of all the changes that have been returned.
+    /// The positions of all the changes that have been returned, and may have been in the log.
     pub fn changed_positions(&self) -> impl Iterator<Item = Position> {
-        self.changes.values().flatten().map(|it| it.change.position)
+        let unread = self.unread_by_admins();
+        (self.changes.values().flatten())
+            .filter(move |it| !it.is_members_word() || unread.contains(&it.change.position))
+            .map(|it| it.change.position)
     }
 
     /// Whether a change that a device has signed, such as its join, has been returned.
     pub fn has_a_change_by(&self, device: DeviceId) -> bool {
         (self.changes.values().flatten()).any(|it| it.change.entry.author == device)
+    }
+
+    /// Whether these changes have a device's own join, by a code that the log has or that has been returned.
+    pub fn show_its_join(
+        &self,
+        rosters: &Rosters,
+        device: DeviceId,
+        changes: &[StampedChange],
+    ) -> bool {
+        let Some(join) = changes
+            .iter()
+            .map(|it| &it.entry)
+            .find(|it| it.author == device)
+        else {
+            return false;
+        };
+        let sponsor = join.roster().and_then(|it| it.change.sponsor());
+        let returned = (self.changes.values().flatten())
+            .filter_map(|it| it.change.entry.roster()?.change.new_keys());
+        let logged = sponsor.and_then(|it| Some(rosters.store().principal(it)?.keys));
+        (logged.into_iter().chain(returned))
+            .find(|keys| Some(keys.id()) == sponsor)
+            .is_some_and(|keys| {
+                (rosters.verify(join.clone()))
+                    .is_ok_and(|it| it.is_vouched_for(rosters.id(), &keys))
+            })
     }
 
     /// The shared copy of a history's terms up to a position.
@@ -167,6 +275,8 @@ impl Reports {
         let is_known = state.rosters().store().principal(device).is_some();
         if self.lost_marks.contains_key(&device) || is_known || self.take_unknown_room() {
             self.lost_marks.insert(device, followed.clone());
+            let proven = followed.is_proven.then_some(followed.through);
+            self.furthest_proven = self.furthest_proven.max(proven);
         }
     }
 
@@ -237,7 +347,8 @@ impl Reports {
     pub fn keep_changes(
         &mut self,
         state: &LogState,
-        (terms, is_admin): (&LogTerms, bool),
+        (device, is_admin): (DeviceId, bool),
+        terms: &LogTerms,
         changes: Vec<StampedChange>,
     ) -> usize {
         let mut kept = 0;
@@ -247,32 +358,50 @@ impl Reports {
                 continue;
             };
             if position <= state.tip().position.max(previous)
-                || self.changes_bytes >= CHANGES_BYTES
-                || self.change_after(audience, previous, terms).is_some()
+                || self
+                    .proven_change_after(audience, previous, terms)
+                    .is_some()
             {
                 continue;
             }
-            let is_genuine = match state.history().weigh_change(terms, &change) {
-                Evidence::Genuine => true,
-                Evidence::Unstamped if is_admin => false,
+            let term = terms.through(position).last().copied();
+            let (word, bytes) = match state.history().weigh_change(terms, &change) {
+                Evidence::Genuine => (Word::Stamp, &mut self.changes_bytes),
+                Evidence::Unstamped if is_admin => (Word::Admin, &mut self.changes_bytes),
+                // Only an admin can tell which of the histories from before format 7 a position is in.
+                Evidence::Unstamped if term.is_some() => {
+                    (Word::Members([device].into()), &mut self.members_bytes)
+                }
                 Evidence::Unstamped | Evidence::False => continue,
             };
-            self.changes_bytes += encoded_len(&change);
-            kept += 1;
-            let returned = ReturnedChange {
-                term: terms.through(position).last().copied(),
-                change,
-                is_genuine,
-            };
+            if *bytes >= CHANGES_BYTES {
+                continue;
+            }
+            let returned = ReturnedChange { change, term, word };
             let rivals = self.changes.entry((audience, previous)).or_default();
-            rivals.push(returned);
+            let is_the_same = |it: &&mut ReturnedChange| {
+                returned.is_members_word()
+                    && (it.term, it.change.position, &it.change.entry)
+                        == (term, position, &returned.change.entry)
+            };
+            if let Some(Word::Members(all)) =
+                rivals.iter_mut().find(is_the_same).map(|it| &mut it.word)
+            {
+                let is_new = all.insert(device);
+                *bytes += usize::from(is_new) * size_of::<DeviceId>();
+                kept += usize::from(is_new);
+            } else if !returned.is_members_word() || rivals.len() < 2 {
+                *bytes += encoded_len(&returned.change);
+                kept += 1;
+                rivals.push(returned);
+            }
         }
         kept
     }
 
     /// Lets go of what no audience can need any more, in a store that is not stopped.
     pub fn forget_spent(&mut self, state: &LogState) {
-        (self.changes, self.changes_bytes) = Default::default();
+        (self.changes, self.changes_bytes, self.members_bytes) = Default::default();
         if !state.is_resuming(Audience::Store) {
             (self.claims).retain(|audience, _| state.is_resuming(*audience));
         }

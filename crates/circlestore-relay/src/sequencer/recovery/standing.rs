@@ -108,7 +108,11 @@ impl RecoveryDesk {
         // Anyone has the mark of the log's start. A device that the log lacks has read beyond its end.
         let is_believed = match evidence {
             Evidence::Genuine => is_enrolled || mark != MarkCheck::OnTheLog,
-            Evidence::Unstamped => is_enrolled || self.reports.has_a_change_by(device),
+            Evidence::Unstamped => {
+                is_enrolled
+                    || self.reports.has_a_change_by(device)
+                    || (self.reports).show_its_join(rosters, device, &report.changes)
+            }
             Evidence::False => false,
         };
         // A fork inside a term would pass for the log's own history.
@@ -124,6 +128,16 @@ impl RecoveryDesk {
             let followed = self.reports.followed(terms, through, is_proven);
             (standing.wanted, place) =
                 self.keep(state, (device, &followed), store, &mut report, now);
+        } else if evidence == Evidence::Unstamped
+            && store == StoreStanding::Stopped
+            && report.changes.is_empty()
+        {
+            // It may have joined so late that no other device has read that.
+            let run = (self.reports).run_of(Audience::Store, rosters, &report.terms);
+            let reached = run
+                .last()
+                .map_or(state.tip().position, |it| it.change.position);
+            standing.wanted.push((Audience::Store, reached));
         }
         match standing.store {
             StoreStanding::Stopped => self.advise_stopped(state, device, &report, &mut standing),
@@ -160,12 +174,13 @@ impl RecoveryDesk {
                 rosters.may_countersign(device, Audience::Store, NOW),
             );
             let changes = std::mem::take(&mut report.changes);
-            kept = (self.reports).keep_changes(state, (&report.terms, is_admin), changes);
+            kept = (self.reports).keep_changes(state, (device, is_admin), &report.terms, changes);
             // Asking again for what was of no use would only keep both busy.
             let audiences = report.audiences.iter().filter(|_| offered == 0 || kept > 0);
             for it in audiences.filter(|it| it.roster_last > tip) {
-                let run = self.reports.run_of(it.audience, rosters, &report.terms);
-                let reached = run.last().map_or(tip, |it| it.change.position);
+                let reached =
+                    (self.reports).reached_by(device, it.audience, rosters, &report.terms);
+                let reached = reached.unwrap_or(tip);
                 wanted.extend((reached < it.roster_last).then_some((it.audience, reached)));
             }
         }
