@@ -33,3 +33,21 @@ A circle with a list is loaded in place, however large. If an author returns aft
 | A revoked device cannot tell which rows the lost writes changed. | A journal of hashed keys with a fixed size. | The keepers' journal has no bound, holds keys in the clear, and decides which checkpoints are due. Sealing the list for the members needs a way to hand it over. |
 
 **Wrong guesses.** That a migration which is run again has the same head: it gets a new salt. Then, that it has the same text: one that changes rows starts with its time.
+
+## Each change once
+
+**Problem.** A restored row could be moved, given another key, deleted by a migration, merged into, or set back to its old value. Each time the author or a second device then made the change again. All had asked the row's present state whether a restore had happened.
+
+**Chosen.** The restore says so. It names each missing author with the last write that its device had read, and the fold marks each of its rows. Marks are state, so a device that loads a checkpoint has them. Only senders use them: no verdict depends on one.
+
+| option | why not |
+| --- | --- |
+| Inserts wait for their author too. | Restoring the rows of a lost phone without revoking it worked at 81ace2fc. It would not stop a second device either. |
+| Look for more kinds of record: moves, new keys, migrations. | Each is forgotten after the retention, and none shows a merge or a sum. |
+| The author watches the log for others' inserts of her keys. | A checkpoint hides them. |
+| Mark only the authors. | A restore leaves out the rows that its device may not write. Their author would withdraw those too. A second device that had read further could not tell which of its rows are left. |
+| Mark only the rows. | The author would also withdraw a later update that the restoring device had never read. |
+| Readers skip the named writes. | A member could then silence another's writes. As it is, a withdrawn write leaves conflicts unless the marks have the hash of each of its changes. |
+
+**Wrong guesses.** That it is enough to withdraw the writes which touch a marked row. If the author had inserted a row and then moved it, only its last place is marked, and her insert made a second copy. So an insert goes with the later write that took its row away.
+Then, that she can tell at once: her write to the store went out before the circle with the mark had loaded.

@@ -27,6 +27,9 @@ def read_body(body, is_of_store, format):
         if cursor.has_more():
             content["handovers"] = cursor.read("Handovers")
             content["carried_over"] = cursor.read("CarriedOver")
+            content["seen"] = cursor.read("Seen")
+        if cursor.has_more():
+            content["after_loss"] = cursor.read("AfterLoss")
     assert not cursor.has_more()
     return kind, content
 

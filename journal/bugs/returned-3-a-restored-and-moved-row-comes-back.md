@@ -1,7 +1,15 @@
 # returned-3: a restored and moved row comes back
 
-Status: open.
+Status: fixed.
 
-**Found by.** Independent testing of recoveries.
+**Found by** independent testing of recoveries.
 
-**Fix.** None has been tried.
+**How it showed.** Cleo restores Ben's lost insert, and Ada moves the row into a circle. Ben returns, and the whole store has the row again. An update of its key and a migration's `DELETE` were taken back in the same way.
+
+**Cause.** Nothing recorded a restore. Ben looked only for records of later deletes, and these leave none.
+
+**Fix.** A restore names the writes that it stands for, and the fold marks its rows (`state/restore_marks.rs`). Whoever holds the same change catches up first, and withdraws it (`sync/recovery/restored_writes.rs`). A write that was restored just as it is leaves no conflict, which would show the row again. See [the design](../restoring-lost-changes.md#each-change-once).
+
+**Test.** `attacks/voided_rows/once.rs`, and `full_and_delta_checkpoints_tell_what_has_been_restored`.
+
+**Cost.** A field in format 8, and about 50 bytes of state for each restored row, for good. A restore goes out only once its device is current. A migration that computes new keys between the restore and the author's return hides the marks, and she is then stopped only by the row itself or by the record of its delete.

@@ -1,6 +1,6 @@
 # voided-1: a row that was restored and then deleted comes back with its author
 
-Status: partly fixed. It remains if the author returns only after the delete has been forgotten, a retention later.
+Status: fixed.
 
 **Found by** a review of the first fix of `voided restore`.
 
@@ -8,8 +8,8 @@ Status: partly fixed. It remains if the author returns only after the delete has
 
 **Cause.** Inserts are restored without waiting for their author, since her repeat loses as a duplicate. Once the row is gone it does not.
 
-**Fix.** Before it sends such a write, a device catches up and looks for deletes of its rows since the resume. If there is one, the write goes out withdrawn, and loses as `DuplicateKey`. Deletes that she had read before the loss do not count (`sync/recovery/later_deletes.rs`). See [the design](../restoring-lost-changes.md).
+**Fix.** At first her device looked for deletes of its rows since the resume (`sync/recovery/later_deletes.rs`). That failed once the delete had been forgotten, a retention later, and now serves only for a row that someone has typed in again. A restore leaves marks that outlast the retention. See [the design](../restoring-lost-changes.md#each-change-once).
 
-**Test.** `a_restored_row_that_is_then_deleted_stays_deleted_when_its_author_returns` and `a_lost_insert_still_follows_the_lost_delete_that_had_freed_its_key`, in `attacks/voided_rows.rs`. The rest is an expected failure in `attacks/resuming/gaps.rs`.
+**Test.** `a_restored_row_that_is_then_deleted_stays_deleted_when_its_author_returns` and `a_restored_row_stays_deleted_although_its_author_returns_after_the_retention`. The second was an expected failure that typed the row in, and now restores it.
 
-**Cost.** Lost writes go out only once their device is current. A delete that is logged during that very round trip counts as concurrent.
+**Cost.** Lost writes go out only once their device is current. A restore and a delete that are both logged during that very round trip count as concurrent.

@@ -164,6 +164,8 @@ rules! {
     setting_supersedes: EIGHT,
     /// The rows that a write's deletes in the store reach in a circle do not count against its part there.
     store_deletes_cost_no_reach: EIGHT,
+    /// A part can say that it restores voided rows, which the fold then marks, or that its deletes must not miss silently.
+    parts_tell_of_lost_writes: EIGHT,
 }
 
 impl Rules {

@@ -41,8 +41,9 @@ mod verdict;
 
 pub use capture::AppCounters;
 pub use capture::{
-    Amounts, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm, LooseRow, LooseRows,
-    LostChange, LostChanges, MigratedTables, Prospect, PuttingBack, Retrier, RetryTerms,
+    Amounts, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm, LeftKeys, LooseRow,
+    LooseRows, LostChange, LostChanges, MigratedTables, Overlap, Prospect, PuttingBack,
+    RepeatedChanges, Retrier, RetryTerms,
 };
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,
@@ -56,8 +57,9 @@ pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
 pub use key::ReplacedParents;
 pub use part::{
-    Additions, BadPart, Correction, Handover, Handovers, LossesSeen, OpenedPart, PartConditions,
-    Read, ReadThrough, Restored, RowChange, Undisputed, Undone, WritePurpose,
+    Additions, AfterLoss, BadPart, Correction, Handover, Handovers, LossesSeen, MissingWrites,
+    OpenedPart, PartConditions, Read, ReadThrough, Restored, RowChange, Undisputed, Undone,
+    WritePurpose,
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::{Rows, rows_read::RowsRead};

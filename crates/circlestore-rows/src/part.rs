@@ -109,6 +109,29 @@ pub struct Additions {
     /// references. Those in [`OpenedPart::after`] count too. It reaches no row that any other write has passed a key to.
     #[serde(skip)]
     pub seen: Vec<WriteId>,
+    /// From format 8. It travels last, and only if it says anything.
+    #[serde(skip)]
+    pub after_loss: AfterLoss,
+}
+
+/// What a part says about writes that a restored log or a reset has lost.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AfterLoss {
+    /// Set if it restores voided rows, with the writes that their authors might still send. The fold marks its rows.
+    pub stands_for: Option<Vec<MissingWrites>>,
+    /// Whether a delete that finds no row is kept as a conflict, since that row's insert may yet come back.
+    pub keeps_missed_deletes: bool,
+}
+
+/// The writes by one author that a device has read, and that an audience lacks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MissingWrites {
+    /// Where she enrolled.
+    pub author: Position,
+    /// The sequence number of her last write in the audience.
+    pub after: u64,
+    /// That of the last which the device has read.
+    pub through: u64,
 }
 
 /// The updates of keys that a part's net changes do not show, because a key names one row before it and another after it.
@@ -414,6 +437,9 @@ impl OpenedPart {
             } = &self.terms.additions;
             bytes = pack(bytes, &(handovers, carried_over, seen));
         }
+        if self.tells_of_a_loss() {
+            bytes = pack(bytes, &self.terms.additions.after_loss);
+        }
         bytes
     }
 
@@ -439,7 +465,14 @@ impl OpenedPart {
 
     pub(crate) fn is_of_format_8(&self) -> bool {
         let additions = &self.terms.additions;
-        self.has_handovers() || !additions.carried_over.is_empty() || !additions.seen.is_empty()
+        self.has_handovers()
+            || !additions.carried_over.is_empty()
+            || !additions.seen.is_empty()
+            || self.tells_of_a_loss()
+    }
+
+    pub(crate) fn tells_of_a_loss(&self) -> bool {
+        self.terms.additions.after_loss != AfterLoss::default()
     }
 
     /// How many conflicts a restore has readers handle without carrying them.
@@ -491,6 +524,9 @@ impl OpenedPart {
         if !bytes.is_empty() {
             let additions = &mut part.terms.additions;
             (additions.handovers, additions.carried_over, additions.seen) = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            part.terms.additions.after_loss = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)

@@ -94,10 +94,14 @@ impl Draft {
         }
         let additions = self.parts.values().map(|part| &part.terms.additions);
         let bytes = pack(additions.clone().fold(bytes, pack), &self.passage);
-        match self.parts.values().any(OpenedPart::is_of_format_8) {
-            true => additions.fold(bytes, |bytes, it| {
-                pack(bytes, &(&it.handovers, &it.carried_over, &it.seen))
-            }),
+        if !self.parts.values().any(OpenedPart::is_of_format_8) {
+            return bytes;
+        }
+        let bytes = additions.clone().fold(bytes, |bytes, it| {
+            pack(bytes, &(&it.handovers, &it.carried_over, &it.seen))
+        });
+        match self.parts.values().any(OpenedPart::tells_of_a_loss) {
+            true => additions.map(|it| &it.after_loss).fold(bytes, pack),
             false => bytes,
         }
     }
@@ -121,6 +125,11 @@ impl Draft {
                     (additions.handovers, additions.carried_over, additions.seen),
                     rest,
                 ) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            }
+        }
+        if !rest.is_empty() {
+            for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
+                (additions.after_loss, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
             }
         }
         Ok(draft)
@@ -479,7 +488,7 @@ fn columns_to_send(table: &Table, old: &Row, new: &Row) -> BTreeSet<ColumnId> {
     }
 }
 
-fn change(table: &Table, edit: RowEdit) -> Option<RowChange> {
+pub(super) fn change(table: &Table, edit: RowEdit) -> Option<RowChange> {
     // `collect` would leave room for four values in each of a large delete's keys.
     let key = |row: &Row| {
         let mut key = Vec::with_capacity(table.sent_key().count());

@@ -14,7 +14,7 @@ use super::{
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    OpenedPart, Result, RowChange,
+    MissingWrites, OpenedPart, Result, RowChange,
     key::Key,
     schema::{ColumnId, LATEST, Table},
     state::{conflicts, edit::RowEdit, tables::Tables},
@@ -261,6 +261,32 @@ impl<'a> LostChanges<'a> {
         Ok(self.edit_for(change)?.err().unwrap_or(Prospect::Open))
     }
 
+    /// How a change stands if a restore has changed its row after `position`. The row's values then no longer tell.
+    pub fn prospect_if_restored(
+        &self,
+        change: &LostChange,
+        position: Position,
+    ) -> Result<Option<Prospect>> {
+        let read =
+            |row: &Option<LooseRow>| row.as_ref().map_or(Ok(None), |it| it.read(self.tables));
+        let (before, after) = (read(&change.before)?, read(&change.after)?);
+        let listed = change.after.as_ref().or(change.before.as_ref());
+        let Some((listed, &(table, _))) = listed.zip(after.as_ref().or(before.as_ref())) else {
+            return Ok(None);
+        };
+        let edit = edit(table, before.map(|it| it.1), after.map(|it| it.1));
+        let Some(change) = super::draft::change(table, edit) else {
+            return Ok(None);
+        };
+        let mark = self.tables.restore_mark(listed.audience, &change)?;
+        Ok(mark
+            .filter(|it| it.position > position)
+            .map(|it| match it.is_of(&change) {
+                true => Prospect::Back,
+                false => Prospect::Overtaken,
+            }))
+    }
+
     /// Whether the change sets a column in which a write counts twice if it is made twice.
     pub fn adds_up(&self, change: &LostChange) -> Result<bool> {
         let read =
@@ -319,8 +345,12 @@ impl<'a> LostChanges<'a> {
     }
 
     /// The write for one step, unless it would overwrite or delete more than the lost writes did. The steps before
-    /// it must be shown already.
-    pub fn draft(&self, PuttingBack(step): &PuttingBack) -> Result<Option<Draft>> {
+    /// it must be shown already. It says that it stands for the `missing` writes.
+    pub fn draft(
+        &self,
+        PuttingBack(step): &PuttingBack,
+        missing: &[MissingWrites],
+    ) -> Result<Option<Draft>> {
         let (edits, is_strict) = match step {
             Step::Edits(groups) => {
                 let edits = groups.concat();
@@ -344,7 +374,11 @@ impl<'a> LostChanges<'a> {
                 (vec![edit(table, Some(old), Some(new))], false)
             }
         };
-        Draft::new(self.tables, edits, &BTreeSet::new(), is_strict).map(Some)
+        let mut draft = Draft::new(self.tables, edits, &BTreeSet::new(), is_strict)?;
+        for part in draft.parts.values_mut() {
+            part.terms.additions.after_loss.stands_for = Some(missing.to_vec());
+        }
+        Ok(Some(draft))
     }
 
     /// For each change, which of these steps has its row.

@@ -30,6 +30,7 @@ pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod renumbering;
+mod repeated_changes;
 mod replacements;
 mod retried_keys;
 
@@ -54,6 +55,7 @@ pub use lost_changes::{
 };
 pub use missed_writes::MissedWrites;
 pub use parents::RestorePlanner;
+pub use repeated_changes::{LeftKeys, Overlap, RepeatedChanges};
 pub use restore::ConflictResolver;
 pub use retrying::{Retrier, RetryTerms};
 pub use undeleting::{UndoPlanner, UndoProgress, UndoStage};

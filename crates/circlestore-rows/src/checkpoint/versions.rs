@@ -12,7 +12,7 @@ use crate::{
     state::{
         changes::ChangedColumns,
         holders::{self, Holder},
-        retired_keys,
+        restore_marks, retired_keys,
         versions::{Revision, Version, Versioned, Versions},
     },
     value::pack,
@@ -32,8 +32,8 @@ pub(super) fn write_all(
 }
 
 /// The same, for these rows only. A version changes only together with its row, and a table's retired key only
-/// together with one of its rows or when it is created, dropped or given a dropped table's name. The holders
-/// of keys that rows have come to after `from` follow.
+/// together with one of its rows or when it is created, dropped or given a dropped table's name. The restore marks
+/// that were set after `from` follow, and then the holders of keys that rows have come to since.
 pub(super) fn write_changed(
     rows: &Rows,
     audience: Audience,
@@ -79,10 +79,14 @@ pub(super) fn write_changed(
             }
         }
     }
-    let after = after.filter(|it| it.table == holders::TABLE);
-    let after = after.unwrap_or(holders::start(audience));
+    let after = after.filter(|it| it.table >= restore_marks::TABLE);
+    let after = after.unwrap_or(restore_marks::start(audience));
     Versions(rows.connection()).scan(audience, Some(&after), |row, version| {
-        if Holder::of(&version).arrived_at > from {
+        let set_at = match row.table {
+            holders::TABLE => Holder::of(&version).arrived_at,
+            _ => restore_marks::position_of(&version),
+        };
+        if set_at > from {
             push(room, last.insert(row), Some(&version));
         }
         !room.is_full()

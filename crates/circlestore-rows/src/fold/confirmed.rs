@@ -86,6 +86,10 @@ impl Folding<'_> {
             if part.terms.needs_rows && undo.effects.iter().any(may_miss_a_row) {
                 return Ok(None);
             }
+            // A tentative write leaves no marks, and keeps no missed deletes.
+            if part.tells_of_a_loss() {
+                return Ok(None);
+            }
             // What it files then depends on conflicts, which it or a later write may be hiding.
             let tables = confirmed.fold.tables;
             if !part.terms.purpose.restored().is_empty() && tables.has_missed_deletes(audience)?
@@ -230,6 +234,10 @@ impl Confirmed<'_> {
         match verdict(applied)? {
             Ok((applied, mut merged)) => {
                 self.follow_applied(audience, &applied, &mut merged)?;
+                let by = (self.origin.position, write.device);
+                for revision in self.fold.tables.mark_restored(audience, by, &applied)? {
+                    self.digests.of(audience).follow_version(&revision);
+                }
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }

@@ -66,6 +66,7 @@ pub(super) struct RowMerge<'a> {
     /// The writes that its author had [seen](crate::Additions::seen).
     pub(super) seen: BTreeSet<WriteId>,
     needs_rows: bool,
+    keeps_missed_deletes: bool,
     pub(super) reach: &'a Reach,
     /// Every row looked at so far, by primary key.
     pub(super) rows: BTreeMap<Key, RowEdit>,
@@ -170,6 +171,7 @@ impl<'a> RowMerge<'a> {
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             seen: part.writes_seen(),
             needs_rows: terms.needs_rows,
+            keeps_missed_deletes: terms.additions.after_loss.keeps_missed_deletes,
             reach,
             rows: BTreeMap::new(),
             removed: BTreeSet::new(),
@@ -267,7 +269,8 @@ impl<'a> RowMerge<'a> {
                 return Err(Loss::ParentMissing
                     .because(format!("the row of {} has been deleted", table.name)));
             }
-            (RowChange::Update { .. }, None) => {
+            (RowChange::Delete { .. }, None) if !self.keeps_missed_deletes => None,
+            (RowChange::Update { .. } | RowChange::Delete { .. }, None) => {
                 self.conflicts.push(Conflict::row_deleted(
                     self.catalog.schema(),
                     self.fold.position,
@@ -280,8 +283,8 @@ impl<'a> RowMerge<'a> {
                 self.remove_stored(&key, table, row.clone());
                 return Ok(());
             }
-            (RowChange::Delete { .. }, old) => {
-                old.iter().for_each(|old| self.count(table, old, -1));
+            (RowChange::Delete { .. }, Some(old)) => {
+                self.count(table, old, -1);
                 None
             }
         };

@@ -244,7 +244,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(|it| !it.terms.additions.carried_over.is_empty())
                 && !self.rules()?.restores_carry_conflicts_over
             || part.is_some_and(|it| !it.terms.additions.seen.is_empty())
-                && !self.rules()?.keys_have_holders;
+                && !self.rules()?.keys_have_holders
+            || part.is_some_and(OpenedPart::tells_of_a_loss)
+                && !self.rules()?.parts_tell_of_lost_writes;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,

@@ -59,6 +59,11 @@ impl Rows {
         crate::LostChanges::new(self.tables())
     }
 
+    /// Tells whether a write would repeat what a restore of voided rows has done.
+    pub fn repeated_changes(&self) -> crate::RepeatedChanges<'_> {
+        crate::RepeatedChanges(self.tables())
+    }
+
     /// Gives an audience's conflicts from after `kept` the names that held there, since the log has lost the later
     /// migrations. That changes the digest alike on every device that had read them. Tentative writes must be undone.
     pub fn take_back_names(&mut self, audience: Audience, kept: Position) -> Result<()> {

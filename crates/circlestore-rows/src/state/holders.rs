@@ -52,7 +52,7 @@ impl From<&Key> for ShortHash {
 }
 
 /// The place among an audience's versions that all its holders follow.
-pub(crate) fn start(audience: Audience) -> Versioned {
+fn start(audience: Audience) -> Versioned {
     Versioned {
         audience,
         table: TABLE,

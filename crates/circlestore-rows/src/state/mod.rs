@@ -29,6 +29,7 @@ pub(crate) mod recent_changes;
 pub(crate) mod reference_history;
 pub(crate) mod removed;
 mod resolved;
+pub(crate) mod restore_marks;
 pub(crate) mod retired_keys;
 pub(crate) mod sequences;
 pub(crate) mod statements;

@@ -1,7 +1,7 @@
 //! Exports and imports, one behaviour at a time.
 
 use circlestore_protocol::{Audience, Position, SequenceNumbers};
-use circlestore_rows::{Export, ImportMode, ImportStep, Value};
+use circlestore_rows::{Export, ImportMode, ImportStep, MissingWrites, Overlap, Value};
 
 use crate::{
     device::{A, B, Device, LARKSPUR, larkspur},
@@ -368,5 +368,43 @@ fn a_delta_checkpoint_loads_across_a_rebuild_that_adds_a_unique_constraint_with_
             loaded.unwrap_or_else(|error| panic!("{change}; {later}: {error}"));
             away.assert_agrees(&keeper, STORE);
         }
+    }
+}
+
+#[test]
+fn full_and_delta_checkpoints_tell_what_has_been_restored() {
+    let mut device = Device::new("CREATE TABLE bed (id TEXT PRIMARY KEY)", &[]);
+    let restore = |device: &mut Device, id: &str, author| {
+        let mut entry = device.make(&format!("INSERT INTO bed VALUES ('{id}')"));
+        let part = entry.parts[0].1.as_mut().unwrap();
+        let (author, after, through) = (Position(author), 0, 3);
+        part.terms.additions.after_loss.stands_for = Some(vec![MissingWrites {
+            author,
+            after,
+            through,
+        }]);
+        let part = part.clone();
+        assert_eq!(device.loss(&entry), None);
+        part
+    };
+    let first = restore(&mut device, "a", 7);
+    let (full, from) = (device.publish(STORE, None), device.position);
+    let second = restore(&mut device, "b", 8);
+    device.write("DELETE FROM bed");
+
+    let mut loader = Device::blank(&[]);
+    loader.load(&full, ImportMode::Install).unwrap();
+    (loader.load(
+        &device.publish(STORE, Some(from)),
+        ImportMode::Advance(from),
+    ))
+    .unwrap();
+    loader.assert_agrees(&device, STORE);
+    let changes = loader.rows.repeated_changes();
+    for (part, author) in [(first, Position(7)), (second, Position(8))] {
+        let overlap = changes.overlap((STORE, Position::START), Default::default(), &part);
+        assert_eq!(overlap.unwrap(), Overlap::Whole);
+        let covers = |write| changes.covers(STORE, (author, write)).unwrap();
+        assert_eq!([3, 4].map(covers), [true, false]);
     }
 }

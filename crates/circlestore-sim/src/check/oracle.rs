@@ -239,6 +239,14 @@ impl Oracle {
                 .any(|(of, part)| *of == audience && part.terms.needs_rows)
         };
         let (mut effect, mut postponed) = (Effect::default(), Vec::new());
+        for edit in &deletes {
+            let is_kept = parts.iter().any(|(of, part)| {
+                *of == edit.audience && part.terms.additions.after_loss.keeps_missed_deletes
+            });
+            if is_kept && !self.has_row(edit)? {
+                effect.missed.push((edit.audience, edit.change.clone()));
+            }
+        }
         let mut written = Vec::new();
         for edit in others {
             let is_written = self.is_in_format_6 && self.would_change_its_row(edit)?;

@@ -1,7 +1,7 @@
 //! Making again the changes that a reset or a restore has taken away.
 
 use circlestore_protocol::{Audience, Position, WriteId};
-use circlestore_rows::{DeletedKeys, Loss, Prospect, PuttingBack};
+use circlestore_rows::{DeletedKeys, Loss, MissingWrites, Prospect, PuttingBack};
 use serde_json::json;
 
 use super::transaction;
@@ -35,7 +35,8 @@ impl Device {
             let open = open_changes(database, audience)?;
             let changes = || open.iter().map(|it| &it.change);
             let steps = database.rows().lost_changes().plan(changes())?;
-            let Queued { writes, refused } = self.queue_steps(database, first, steps)?;
+            let missing = missing_authors::writes_of_others(database, audience, self.id())?;
+            let Queued { writes, refused } = self.queue_steps(database, first, steps, &missing)?;
 
             let steps = refused.iter().map(|(step, _)| step);
             let places = database.rows().lost_changes().steps_of(steps, changes())?;
@@ -60,6 +61,7 @@ impl Device {
         database: &mut Database,
         first: WriteId,
         mut steps: Vec<PuttingBack>,
+        missing: &[MissingWrites],
     ) -> Result<Queued> {
         steps.reverse();
         // A row may be refused for a unique value that a later step gives up. So those that were refused
@@ -73,7 +75,11 @@ impl Device {
             let Some(step) = steps.pop() else {
                 return Ok(Queued { writes, refused });
             };
-            let draft = database.rows().lost_changes().draft(&step).transpose();
+            let draft = database
+                .rows()
+                .lost_changes()
+                .draft(&step, missing)
+                .transpose();
             let id = match writes.is_empty() {
                 true => first,
                 false => self.next_id(database),
@@ -121,7 +127,7 @@ fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> 
     for listed in lost_changes::listed(database, audience)? {
         let (change, prospect) = (&listed.change, listed.prospect(database)?);
         let adds_up = changes.adds_up(change)?;
-        // If its author repeats a plain insert, that loses to the restored row.
+        // An author who finds her insert restored withdraws her write. The other changes in it would be missing.
         may_apply_twice |= prospect != Prospect::Back && (adds_up || change.before.is_some());
         let obstacle = match (prospect, listed.compared_at) {
             (Prospect::Back, _) => continue,

@@ -48,10 +48,19 @@ pub(crate) struct Listed {
 
 impl Listed {
     pub fn prospect(&self, database: &Database) -> Result<Prospect> {
-        Ok(match self.needs_migrations {
-            true => Prospect::Unfit,
-            false => database.rows().lost_changes().prospect(&self.change)?,
-        })
+        if self.needs_migrations {
+            return Ok(Prospect::Unfit);
+        }
+        let (changes, change) = (database.rows().lost_changes(), &self.change);
+        let by_values = changes.prospect(change)?;
+        if matches!(by_values, Prospect::Back | Prospect::Unfit) {
+            return Ok(by_values);
+        }
+        // A sum's `compared_at` moves on as amounts come back, and the position of a held row may be in the lost log.
+        let rows = change.before.iter().chain(&change.after);
+        let since = rows.map(|it| it.position).chain(self.compared_at).min();
+        let by_marks = changes.prospect_if_restored(change, since.unwrap_or_default())?;
+        Ok(by_marks.unwrap_or(by_values))
     }
 }
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, DeviceId, Position, SequenceNumbers, UserId};
+use circlestore_rows::MissingWrites;
 
 use super::{Database, Sql, parsed};
 use crate::Result;
@@ -29,7 +30,8 @@ pub(crate) fn note(
     numbers: SequenceNumbers,
     (device, user): (Option<DeviceId>, Option<UserId>),
 ) -> Result<()> {
-    let sql = "INSERT INTO circlestore__missing_authors VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9)
+    let sql =
+        "INSERT INTO circlestore__missing_authors VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8, ?9, ?10)
                ON CONFLICT DO UPDATE SET is_listed = ?7";
     let row = (
         audience.to_string(),
@@ -41,6 +43,7 @@ pub(crate) fn note(
         missing.is_listed,
         device.map(|it| it.to_string()),
         user.map(|it| it.to_string()),
+        numbers.write.cast_signed(),
     );
     database.run(sql, row).map(drop)
 }
@@ -95,6 +98,30 @@ fn count_writes_where(database: &Database, audience: Audience, condition: &str) 
         count += writes.saturating_sub(numbers.write_count);
     }
     Ok(count)
+}
+
+/// The listed writes that the audience lacks, of all devices but one.
+pub(crate) fn writes_of_others(
+    database: &Database,
+    audience: Audience,
+    own: DeviceId,
+) -> Result<Vec<MissingWrites>> {
+    let sql = "SELECT author, max(last_write) FROM circlestore__missing_authors
+               WHERE audience = ? AND is_listed AND device IS NOT ? GROUP BY author";
+    let read = |row: &rusqlite::Row<'_>| Ok([row.get(0)?, row.get(1)?].map(i64::cast_unsigned));
+    let mut missing = Vec::new();
+    for [author, through] in database.select(sql, (audience.to_string(), own.to_string()), read)? {
+        let author = Position(author);
+        let after = (database.rows.sequences())
+            .sequence_numbers(audience, author)?
+            .write;
+        missing.extend((after < through).then_some(MissingWrites {
+            author,
+            after,
+            through,
+        }));
+    }
+    Ok(missing)
 }
 
 /// Those rows are leaving the view. Returns whether there were any such writes.

@@ -241,6 +241,7 @@ CREATE TABLE circlestore__missing_authors (
   is_listed   INTEGER NOT NULL,
   device      TEXT,
   user        TEXT,
+  last_write  INTEGER NOT NULL, -- its sequence number
   PRIMARY KEY (audience, author, writes, writes_hash)
 ) WITHOUT ROWID;
 CREATE VIEW circlestore_voided_authors AS

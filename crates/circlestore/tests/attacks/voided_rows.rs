@@ -7,12 +7,19 @@ use crate::{
     stage::{Stage, column, eager, run},
 };
 
+mod once;
+
 const SCHEMA: &str = "
     CREATE TABLE item (
         audience TEXT NOT NULL REFERENCES circlestore_audiences,
         id TEXT NOT NULL, a, b, total INTEGER /* merge: sum */,
         PRIMARY KEY (audience, id));
-    CREATE TABLE bed (patient TEXT PRIMARY KEY, number INTEGER UNIQUE);";
+    CREATE TABLE bed (patient TEXT PRIMARY KEY, number INTEGER UNIQUE);
+    CREATE TABLE setting ( /* merge: upsert */ id TEXT PRIMARY KEY, body TEXT);
+    CREATE TABLE memo (
+        audience TEXT NOT NULL REFERENCES circlestore_audiences,
+        id TEXT NOT NULL, body TEXT, PRIMARY KEY (audience, id));
+    CREATE TABLE remark ( /* write: author(author) */ id TEXT PRIMARY KEY, author TEXT NOT NULL REFERENCES circlestore_users);";
 const ITEMS: &str = "SELECT concat_ws(' ', id, a, b, total) FROM item ORDER BY id";
 const LISTED: &str = "SELECT concat_ws(' ', content ->> 'id', change, obstacle) FROM circlestore_voided_rows ORDER BY 1";
 
@@ -363,5 +370,35 @@ fn a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with
         try_sync(&mut stage, &[&ben]);
         assert!(ben.status().unwrap().revoked);
         assert_eq!(texts(&ben, LISTED), ["p", "r delete"]);
+    }
+}
+
+#[test]
+fn a_delete_that_is_sent_before_its_rows_lost_insert_is_kept_as_a_conflict() {
+    for (is_in_circle, was_saved) in [(false, true), (true, true), (false, false)] {
+        const DELETE: &str = "DELETE FROM item WHERE id IN ('p', 'new')";
+        let mut delete = None;
+        let (mut stage, [ada, ben, cleo], _) =
+            after_losing_all_of(is_in_circle, |stage, [_, ben, cleo], audience| {
+                run_each(
+                    cleo,
+                    audience,
+                    &["INSERT INTO item VALUES ($, 'new', 1, 1, 0)"],
+                );
+                stage.sync(&[cleo, ben]);
+                delete = was_saved.then(|| write(ben, DELETE));
+            });
+        let delete = delete.unwrap_or_else(|| write(&ben, DELETE));
+        stage.sync(&[&ben, &cleo, &ada]);
+        let conflicts =
+            "SELECT concat_ws(' ', content ->> 'id', change, error) FROM circlestore_conflicts";
+        assert_eq!(texts(&ada, conflicts), ["new delete RowDeleted"]);
+
+        ada.restore_conflicts(delete, None).unwrap();
+        stage.sync(&[&ada, &ben]);
+        assert_eq!(
+            texts(&ben, "SELECT id FROM item ORDER BY 1"),
+            ["q", "r", "s", "t"]
+        );
     }
 }

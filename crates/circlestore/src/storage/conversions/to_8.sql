@@ -66,6 +66,25 @@ DROP TABLE circlestore__held_over_7;
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;
+DROP VIEW circlestore_voided_authors;
+ALTER TABLE circlestore__missing_authors RENAME TO circlestore__missing_authors_7;
+CREATE TABLE circlestore__missing_authors (
+  audience    TEXT NOT NULL,
+  author      INTEGER NOT NULL,
+  writes      INTEGER NOT NULL,
+  writes_hash BLOB NOT NULL,
+  position    INTEGER NOT NULL,
+  is_gone     INTEGER NOT NULL,
+  is_listed   INTEGER NOT NULL,
+  device      TEXT,
+  user        TEXT,
+  last_write  INTEGER NOT NULL, -- its sequence number
+  PRIMARY KEY (audience, author, writes, writes_hash)
+) WITHOUT ROWID;
+INSERT INTO circlestore__missing_authors SELECT *, 0 FROM circlestore__missing_authors_7;
+DROP TABLE circlestore__missing_authors_7;
+CREATE VIEW circlestore_voided_authors AS
+  SELECT DISTINCT audience, device, user FROM circlestore__missing_authors WHERE is_listed;
 -- The changes to sums in the lost writes that have come back, until the list has taken them in. See returned_sums.rs.
 CREATE TABLE circlestore__returned_sums (
   audience   TEXT NOT NULL,

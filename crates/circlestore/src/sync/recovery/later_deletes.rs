@@ -1,19 +1,20 @@
 //! A write that is sent again brings back no row that has been deleted since the resume.
 //!
-//! While its author was away, another device may have restored the rows that it inserts. It then loses as a duplicate.
+//! While its author was away, someone may have typed in the rows that it inserts, which leaves no
+//! [mark](super::restored_writes). It then loses as a duplicate.
 //! If such a row has been deleted since, readers would let it apply. So its author sends it withdrawn.
 //! The deletes that she had read before the loss do not count, although they come back too: she may have built on them.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, WriteId};
-use circlestore_rows::{DeletedKeys, Loss};
+use circlestore_rows::{DeletedKeys, Draft, Loss};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Result,
-    storage::{Database, Item, Sql, lost_changes, outbox},
+    storage::{Database, Item, Sql, Task, lost_changes, sent_writes},
     sync::receive::batch::ReceiveBatch,
 };
 
@@ -35,6 +36,8 @@ struct Record {
     resumed_at: Position,
     /// The writes in the lost log that had deleted something.
     earlier: BTreeSet<WriteId>,
+    /// The audiences between which the device's lost writes have moved rows.
+    moved: BTreeSet<Audience>,
 }
 
 /// Comes while the rows in view are still those of the lost log.
@@ -64,6 +67,10 @@ pub(super) fn note_loss(
     );
     record.through = unsigned.map_or(outbox.last_seq(), |it| it.seq - 1);
     record.resumed_at = record.resumed_at.min(resumed_at);
+    let sent = sent_writes::in_question(batch.database)?;
+    let tasks = (sent.iter().map(|it| &it.task)).chain(outbox.items().iter().map(|it| &it.task));
+    let written = tasks.filter(|it| it.copies_rows()).map(Task::written);
+    (record.moved).extend(written.filter(|it| it.len() > 1).flatten());
     for audience in circles.chain([Audience::Store]) {
         lost_changes::for_each_deleted(batch.database, (audience, sure), |write, _| {
             record.earlier.insert(write);
@@ -89,14 +96,24 @@ impl LaterDeletes {
         item.seq <= self.record.through
     }
 
+    /// The first resume that such a write has yet to come after.
+    pub(super) fn resumed_at(&self) -> Position {
+        self.record.resumed_at
+    }
+
+    /// The audiences between which such writes have moved rows.
+    pub fn moved(&self) -> impl Iterator<Item = Audience> {
+        self.record.moved.iter().copied()
+    }
+
     /// The parts of such a write that would bring a deleted row back, each with its loss.
-    pub fn losses(&self, database: &Database, item: &Item) -> Result<Vec<(Audience, Loss)>> {
+    pub fn losses(&self, database: &Database, draft: &Draft) -> Result<Vec<(Audience, Loss)>> {
         let (changes, now) = (
             database.rows().lost_changes(),
             database.progress().data.position,
         );
         let (mut found, mut losses) = (self.found.lock(), Vec::new());
-        for (&audience, part) in &outbox::draft_of(database, item)?.parts {
+        for (&audience, part) in &draft.parts {
             let (through, deleted) = found.entry(audience).or_default();
             let after = std::mem::replace(through, now).max(self.record.resumed_at);
             if after < now {

@@ -18,6 +18,7 @@
 //! | `forgotten_writes` | takes back the verdicts on those that it no longer keeps |
 //! | `lost_columns` | tells whether a circle's copy is whole without the columns of lost migrations |
 //! | `later_deletes` | keeps those that it sends again from bringing deleted rows back |
+//! | `restored_writes` | keeps a lost change from being made both by its author and by a restore, or by two restores |
 //! | `lists` | keeps the rows that the log lacks, until their writes are back |
 //! | `doubts` | stops sealing where the log has lost a removal |
 //! | `lost_tables` | stops writing where another table has the name of a lost one |
@@ -39,6 +40,7 @@ mod own_parts;
 mod own_writes;
 mod parted;
 mod reports;
+pub(super) mod restored_writes;
 mod stopped_writes;
 mod trust;
 
@@ -86,6 +88,7 @@ pub(super) struct Recovery {
     /// The nonce of a resume that the device has left and a relay still serves, until that relay has stopped the store.
     refused: Option<[u8; 8]>,
     pub later_deletes: later_deletes::LaterDeletes,
+    pub forerunners: restored_writes::Forerunners,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -111,6 +114,7 @@ impl Recovery {
             listed: missing_authors::counts(database)?,
             refused: None,
             later_deletes: later_deletes::LaterDeletes::load(database)?,
+            forerunners: Default::default(),
             are_doubts_judged: false,
         })
     }

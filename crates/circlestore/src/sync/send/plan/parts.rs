@@ -63,7 +63,16 @@ impl Planner<'_> {
     }
 
     pub(super) fn withdrawn(&self, item: &Item, losses: &[(Audience, Loss)]) -> Result<SendPlan> {
-        let draft = outbox::draft_of(self.database, item)?;
+        Ok(self.withdrawn_as(item, &outbox::draft_of(self.database, item)?, losses))
+    }
+
+    /// The same with another draft than the item's own.
+    pub(super) fn withdrawn_as(
+        &self,
+        item: &Item,
+        draft: &Draft,
+        losses: &[(Audience, Loss)],
+    ) -> SendPlan {
         let part = |(audience, part): (&Audience, &OpenedPart)| {
             let withdrawn_for = losses
                 .iter()
@@ -88,11 +97,11 @@ impl Planner<'_> {
             other_copies: is_final.then(Default::default),
             ..self.summarised(*audience, part)
         };
-        Ok(SendPlan::Write {
+        SendPlan::Write {
             write_sequence: item.write_sequence.unwrap_or(0),
             withdrawn: true,
             parts: parts.iter().map(unsealed).collect(),
-        })
+        }
     }
 
     pub(super) fn parts(&self, draft: &Draft) -> Vec<UnsealedPart> {

@@ -1,12 +1,13 @@
 //! Whether a write may go out now, and with which guards. This is where spanning writes are made all or nothing.
 
 use circlestore_protocol::{Audience, CircleId, Guard, Intent, Subject};
-use circlestore_rows::{Draft, Loss, schema::Schema};
+use circlestore_rows::{Draft, Loss, Overlap, RowChange, schema::Schema};
 
 use super::{Planner, SendPlan, SentWrites};
 use crate::{
     Result,
-    storage::{Item, Lane, QueuedWrite, Task, outbox},
+    storage::{Item, Lane, QueuedWrite, Task, missing_authors, outbox},
+    sync::recovery::restored_writes::{LostWrites, overlap_of_restore},
 };
 
 pub(super) type Guards = std::collections::BTreeMap<Audience, Guard<Subject>>;
@@ -53,12 +54,28 @@ impl Planner<'_> {
         if write.is_doomed() {
             return self.withdrawn(item, &[]).map(Some);
         }
-        let later_deletes = &self.sync_state.recovery.later_deletes;
+        let recovery = &self.sync_state.recovery;
+        let later_deletes = &recovery.later_deletes;
         if later_deletes.bear_on(item) {
-            if !self.is_level_with(audiences) {
+            // A row that it inserts may have been restored where a later write had moved it.
+            let is_open =
+                |it: &Audience| !recovery.waits(*it) && !self.sync_state.rosters.awaits_resume(*it);
+            let moved = Vec::from_iter(later_deletes.moved().filter(is_open));
+            if !self.is_level_with(audiences) || !self.is_level_with(&moved) {
                 return Ok(None);
             }
-            let losses = later_deletes.losses(self.database, item)?;
+            let (draft, device) = (outbox::draft_of(self.database, item)?, self.identity.id());
+            let lost = LostWrites {
+                database: self.database,
+                loss: later_deletes,
+                device,
+                author: self.sync_state.rosters.enrolment(device),
+            };
+            let overlap = lost.overlap(item, &draft, &recovery.forerunners)?;
+            if overlap != Overlap::None {
+                return self.repeated(item, overlap, Loss::DuplicateKey).map(Some);
+            }
+            let losses = later_deletes.losses(self.database, &draft)?;
             if !losses.is_empty() {
                 return first.then(|| self.withdrawn(item, &losses)).transpose();
             }
@@ -79,10 +96,54 @@ impl Planner<'_> {
                 .transpose();
         }
         if audiences.len() == 1 {
-            let draft = outbox::draft_of(self.database, item)?;
+            let draft = self.draft_to_send(item)?;
+            if let Some((&audience, part)) = draft.parts.first_key_value()
+                && part.terms.additions.after_loss.stands_for.is_some()
+            {
+                if !self.is_level_with(audiences) {
+                    return Ok(None);
+                }
+                let made = (self.identity.id(), item.made_at);
+                let overlap = overlap_of_restore(self.database, made, (audience, part))?;
+                if overlap != Overlap::None {
+                    return self
+                        .repeated(item, overlap, Loss::ChangedSinceRead)
+                        .map(Some);
+                }
+            }
             return Ok(Some(SendPlan::as_it_is(item, self.parts(&draft))));
         }
         self.plan_spanning(item, audiences, first)
+    }
+
+    /// A write from before a resume may delete a row whose lost insert has yet to come back. Nothing would then show
+    /// that the row should be gone, so it has readers keep such a delete as a conflict.
+    fn draft_to_send(&self, item: &Item) -> Result<Draft> {
+        let mut draft = outbox::draft_of(self.database, item)?;
+        for (&audience, part) in &mut draft.parts {
+            let is_a_delete = |it: &RowChange| matches!(it, RowChange::Delete { .. });
+            part.terms.additions.after_loss.keeps_missed_deletes = self
+                .sync_state
+                .recovery
+                .misses_authors_in(audience)
+                && (self.sync_state.rosters.latest_resume(audience))
+                    .is_some_and(|it| item.made_at < it.position)
+                && part.changes.iter().any(is_a_delete)
+                && !missing_authors::writes_of_others(self.database, audience, self.identity.id())?
+                    .is_empty();
+        }
+        Ok(draft)
+    }
+
+    /// Withdraws a write that would make a lost change a second time. If all of it has been made, it leaves no
+    /// conflicts: they would show a row that may since have been deleted or moved, and invite a third time.
+    fn repeated(&self, item: &Item, overlap: Overlap, loss: Loss) -> Result<SendPlan> {
+        let mut draft = outbox::draft_of(self.database, item)?;
+        if overlap == Overlap::Whole {
+            (draft.parts.values_mut()).for_each(|part| *part = part.emptied());
+        }
+        let losses = Vec::from_iter(draft.parts.keys().map(|it| (*it, loss)));
+        Ok(self.withdrawn_as(item, &draft, &losses))
     }
 
     /// Whether a write is not left for readers to judge by the writes that it names. It then waits
@@ -167,7 +228,7 @@ impl Planner<'_> {
                 .then(|| self.withdrawn(item, item.showing.losses()))
                 .transpose();
         }
-        let draft = outbox::draft_of(self.database, item)?;
+        let draft = self.draft_to_send(item)?;
         if is_level {
             let rules = self.database.rows().guard_rules();
             let guard = |&audience: &Audience| {
