@@ -89,6 +89,20 @@ impl LooseRows<'_> {
         migrated
     }
 
+    /// Whether the migration at `position` has left a table's rows and names as they were. It may have added columns.
+    /// The table is given by its name at some position.
+    pub fn is_spared_by(&self, position: Position, (name, at): (&str, Position)) -> bool {
+        let before = Position(position.0.saturating_sub(1));
+        (self.tables.catalog().schema().table_named_at(name, at)).is_some_and(|table| {
+            let mut columns = table.columns.iter().filter(|it| it.since < position);
+            table.since != position
+                && table.name_at(before) == table.name_at(position)
+                && columns.all(|it| it.name_at(before) == it.name_at(position))
+                && !(self.rewrites_after(table, before))
+                    .any(|it| it.position == position && it.may_change_rows)
+        })
+    }
+
     fn has_other_keys(&self, table: &Table, kept: Position) -> bool {
         let conversions = self
             .rewrites_after(table, kept)

@@ -203,7 +203,7 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
                 prepared(update)?.execute((table, content, id))?
             }
             Counterpart::Missing => list_as_deleted(None)?,
-            Counterpart::Migrated => list_as_deleted(Some(copy.lost_migrations.head.0))?,
+            Counterpart::Migrated => list_as_deleted(Some(&copy.lost_migrations.needs))?,
             Counterpart::Unknown => 0,
         };
         Ok(())

@@ -374,6 +374,33 @@ fn a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with
 }
 
 #[test]
+fn rows_that_need_a_lost_migration_are_restored_although_others_ran_before_it_was_made_again() {
+    const LOST: &str = "ALTER TABLE item ADD c";
+    for (other, restored) in [
+        ("CREATE INDEX by_body ON setting (body)", true),
+        ("UPDATE bed SET number = number + 10", true),
+        ("ALTER TABLE item ADD d DEFAULT 1", true),
+        ("UPDATE item SET a = a + 1000", false),
+        ("ALTER TABLE item RENAME a TO x", false),
+    ] {
+        for is_in_circle in [false, true] {
+            let lost = ["INSERT INTO item VALUES ($, 'u', 1, 2, 3, 4)"];
+            let (mut stage, [ada, ben], audience) =
+                after_losing_a_migration(is_in_circle, LOST, &lost);
+            for migration in [other, LOST] {
+                ada.migrate_with(migration, Allow::DESTROY).unwrap();
+                stage.sync(&[&ada, &ben]);
+            }
+            let left = ben.restore_voided_rows(audience).unwrap().left;
+            assert_eq!(left, usize::from(!restored), "{other}");
+            stage.sync(&[&ben, &ada]);
+            let row = texts(&ada, "SELECT b || total || c FROM item WHERE id = 'u'");
+            assert_eq!(row, ["234"][..usize::from(restored)], "{other}");
+        }
+    }
+}
+
+#[test]
 fn a_delete_that_is_sent_before_its_rows_lost_insert_is_kept_as_a_conflict() {
     for (is_in_circle, was_saved) in [(false, true), (true, true), (false, false)] {
         const DELETE: &str = "DELETE FROM item WHERE id IN ('p', 'new')";
