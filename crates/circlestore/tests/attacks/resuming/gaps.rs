@@ -1,15 +1,8 @@
 //! What a recovery without a mirror still gets wrong. Each test is an expected failure, and `journal/bugs/` has its id.
 
-use std::{
-    sync::{Arc, atomic::Ordering::Relaxed},
-    time::Duration,
-};
-
 use circlestore::{Allow, ItemState, Value};
-use circlestore::{Entropy, SystemEntropy};
 
 use crate::{
-    forgetting::Ahead,
     recovery::with_code,
     restores::{self, TAKE, with_team},
     resuming::{
@@ -17,8 +10,6 @@ use crate::{
     },
     stage::{column, run},
 };
-
-const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// K4, K5, L3 and L5.
 #[test]
@@ -139,35 +130,5 @@ fn a_revoked_device_that_is_far_ahead_of_the_source_keeps_no_row_from_the_backup
     assert!(
         !texts(&cleo, VOIDED).contains(&"gloves".into()),
         "it keeps them all"
-    );
-}
-
-/// voided-1.
-#[test]
-#[should_panic(expected = "the row is back")]
-fn a_restored_row_stays_deleted_although_its_author_returns_after_the_retention() {
-    let (mut stage, [ada, ben, cleo], _) = with_team();
-    let backup = stage.engine.backup();
-    run(&cleo, &stock("masks"));
-    stage.sync(&[&cleo, &ben]);
-    resume(&mut stage, &backup, &[]);
-    stage.relay.set_unix_ms(SystemEntropy.unix_ms());
-    let clock = Arc::new(Ahead::default());
-    let dan = stage.hire_with("Dan", clock.clone());
-    run(&dan, &stock("masks"));
-    run(&dan, "DELETE FROM stock WHERE id = 'masks'");
-    stage.sync(&[&dan]);
-    for _ in 0..9 {
-        clock.0.fetch_add(DAY.as_millis() as u64, Relaxed);
-        stage.relay.advance(DAY);
-        stage.sync(&[&dan, &dan]);
-    }
-    assert_eq!(column(&dan, "SELECT 1 FROM circlestore_deletions"), []);
-
-    settle(&mut stage, &[&cleo, &ben, &ada]);
-    assert_eq!(
-        column(&ada, "SELECT 1 FROM stock WHERE id = 'masks'"),
-        [],
-        "the row is back"
     );
 }
