@@ -1,4 +1,4 @@
-# tools-4: `move` stores all files beneath a missing mount
+# procedures-4: `move` stores all files beneath a missing mount
 
 Status: fixed.
 

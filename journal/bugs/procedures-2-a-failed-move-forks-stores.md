@@ -1,4 +1,4 @@
-# tools-2: a `move` that fails for one store forks the others
+# procedures-2: a `move` that fails for one store forks the others
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# tools-1: a relay that heals on an old folder erases the store, in its mirror too
+# procedures-1: a relay that heals on an old folder erases the store, in its mirror too
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# tools-5: after two lost disks, a running relay erases a live store, in the mirror too
+# procedures-5: after two lost disks, a running relay erases a live store, in the mirror too
 
 Status: fixed.
 

@@ -1,4 +1,4 @@
-# tools-3: `move` keeps the damage in its early copy
+# procedures-3: `move` keeps the damage in its early copy
 
 Status: fixed.
 
