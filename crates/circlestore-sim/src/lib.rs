@@ -41,6 +41,7 @@ mod existing;
 mod feeding;
 mod handovers;
 mod healing;
+mod kept_content;
 mod marker;
 mod migrating;
 mod mix;

@@ -3,7 +3,9 @@
 use circlestore::{Audience, Committed};
 
 use super::writes::{self, catalog_of, ready_audiences, take_outcome};
-use crate::{catalog::ModelCatalog, mix::pick, violation::Checked, world::World};
+use crate::{
+    catalog::ModelCatalog, kept_content::Manner, mix::pick, violation::Checked, world::World,
+};
 
 /// A carer who is offline updates a visit and adds a note, on that visit or on another. Meanwhile
 /// the others write, and one of them may delete a visit, or take the key that she chose for the note.
@@ -68,7 +70,7 @@ fn run(world: &mut World, phone: usize, audiences: &[Audience], sql: &str) -> Ch
             write: it.write,
         })
     });
-    take_outcome(world, phone, audiences, false, result)
+    take_outcome(world, phone, audiences, false, Manner::Plain, result)
 }
 
 fn has_visits_and_notes(catalog: &ModelCatalog) -> bool {

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     catalog::ModelRow,
+    kept_content::Manner,
     violation::{Checked, ensure},
     world::World,
 };
@@ -63,5 +64,6 @@ pub fn update_a_key(world: &mut World) -> Checked {
             _ => "key updated with its children",
         });
     }
-    take_outcome(world, phone, &[*audience], is_forbidden, result)
+    let manner = Manner::key_update(id, &key);
+    take_outcome(world, phone, &[*audience], is_forbidden, manner, result)
 }

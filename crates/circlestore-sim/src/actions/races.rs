@@ -3,7 +3,9 @@
 use circlestore::{Audience, Committed};
 
 use super::writes::{catalog_of, ready_audiences, take_outcome};
-use crate::{catalog::ModelCatalog, mix::pick, violation::Checked, world::World};
+use crate::{
+    catalog::ModelCatalog, kept_content::Manner, mix::pick, violation::Checked, world::World,
+};
 
 /// Makes a write to a circle span the store.
 const AND_IN_THE_STORE: &str = "; INSERT INTO depot DEFAULT VALUES";
@@ -59,7 +61,7 @@ impl Crate {
                 write: it.write,
             })
         });
-        take_outcome(world, phone, &[self.audience], false, result).map(drop)
+        take_outcome(world, phone, &[self.audience], false, Manner::Plain, result).map(drop)
     }
 }
 

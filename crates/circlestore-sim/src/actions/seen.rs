@@ -17,7 +17,9 @@ const LEAST_MADE_KEY: i64 = 1000;
 pub struct Seen {
     /// The rows after the latest statement.
     rows: BTreeSet<ModelRow>,
-    /// Whether one of them lacks its parent. The commit may then null its reference.
+    /// Every form that a row has had, before or after any statement.
+    all_forms: BTreeSet<ModelRow>,
+    /// Whether one of the latest rows lacks its parent. The commit may then null its reference.
     has_dangling_row: bool,
     /// A statement that deleted a row, and left a child as it was.
     late_action: Option<String>,
@@ -31,6 +33,7 @@ impl Seen {
     /// Takes the rows from before the transaction.
     pub fn new(rows: BTreeSet<ModelRow>) -> Self {
         Self {
+            all_forms: rows.clone(),
             rows,
             ..Self::default()
         }
@@ -39,6 +42,10 @@ impl Seen {
     /// The rows after the latest statement.
     pub fn rows(&self) -> &BTreeSet<ModelRow> {
         &self.rows
+    }
+
+    pub fn all_forms(&self) -> &BTreeSet<ModelRow> {
+        &self.all_forms
     }
 
     /// How many references with a delete action lack their parent.
@@ -65,6 +72,8 @@ impl Seen {
             &mut self.rows,
             rows.map(texts).map(ModelRow::from_texts).collect(),
         );
+        self.all_forms
+            .extend(self.rows.difference(&before).cloned());
         if audience == Audience::Store {
             let changed = || before.difference(&self.rows).cloned();
             self.reaches.push(Reach {

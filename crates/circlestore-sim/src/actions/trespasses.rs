@@ -17,6 +17,7 @@ use super::{
 use crate::{
     catalog::{ModelCatalog, select},
     check::Checker,
+    kept_content::Manner,
     mix::pick,
     violation::Checked,
     world::World,
@@ -104,7 +105,7 @@ fn set_a_dose_aside(world: &mut World, circle: Audience) -> Checked {
         let result = world.use_app(phone, |device| {
             device.transaction(|it| it.execute(&sql, &[]).map(|_| Vec::new()))
         })?;
-        take_outcome(world, phone, &[circle], is_forbidden, result)?;
+        take_outcome(world, phone, &[circle], is_forbidden, Manner::Plain, result)?;
     }
     world.let_pass(12 * world.mix.latency + 6 * world.mix.commit + 100)?;
     let Some(viewer) = world

@@ -9,6 +9,7 @@ use super::{local_rules::LocalRules, screens, seen::Seen, statements::StatementW
 use crate::{
     catalog::{ModelCatalog, ModelRow, key_in, select, texts},
     check::Made,
+    kept_content::Manner,
     marker,
     mix::pick,
     violation::{Checked, ensure},
@@ -198,10 +199,14 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
         );
     }
     let is_forbidden = rules.is_some_and(|it| it.forbid_changes(audiences, seen.rows()));
+    let manner = match is_strict {
+        true => Manner::strict(&catalog, seen.all_forms()),
+        false => Manner::Plain,
+    };
     if matches!(result, Some(Ok(_))) {
         seen.check(world, phone, &catalog)?;
     }
-    take_outcome(world, phone, audiences, is_forbidden, result)
+    take_outcome(world, phone, audiences, is_forbidden, manner, result)
 }
 
 /// `is_forbidden` says that the write breaks a write rule.
@@ -210,13 +215,14 @@ pub(super) fn take_outcome(
     phone: usize,
     audiences: &[Audience],
     is_forbidden: bool,
+    manner: Manner,
     result: Option<circlestore::Result<Committed<Vec<ModelRow>>>>,
 ) -> Checked {
     match result {
         Some(Ok(Committed {
             value,
             write: Some(id),
-        })) => committed(world, phone, id, &value)?,
+        })) => committed(world, phone, id, &value, manner)?,
         Some(Err(error)) => {
             world.diary.note(|| format!("d{phone} is refused: {error}"));
             world
@@ -272,7 +278,13 @@ pub fn may_be_refused(
 }
 
 /// `touched` holds, for each row that a statement returned, its origin in place of its values.
-pub fn committed(world: &mut World, phone: usize, id: WriteId, touched: &[ModelRow]) -> Checked {
+pub fn committed(
+    world: &mut World,
+    phone: usize,
+    id: WriteId,
+    touched: &[ModelRow],
+    manner: Manner,
+) -> Checked {
     world.diary.note(|| format!("d{phone} commits {id}"));
     world.diary.count("write");
     let device = world.phones[phone].device();
@@ -337,9 +349,16 @@ pub fn committed(world: &mut World, phone: usize, id: WriteId, touched: &[ModelR
         .iter()
         .filter_map(|change| change.audience.parse().ok())
         .collect();
-    world
-        .checker
-        .app_made(phone, device, id, Made::Write { changes, builds_on })
+    world.checker.app_made(
+        phone,
+        device,
+        id,
+        Made::Write {
+            changes,
+            builds_on,
+            manner,
+        },
+    )
 }
 
 /// A write that breaks an audience rule, which must fail by name and change nothing.

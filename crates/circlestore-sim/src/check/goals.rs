@@ -104,9 +104,8 @@ impl Goal {
         match self {
             Self::Revoked { users, devices } => {
                 // The story's revocations may destroy, so they stop at suspending only for want of consent.
-                let acts = |id: DeviceId| {
-                    !(members.consent.required_since(0) && members.consent.is_suspended(id))
-                };
+                let needs_consent = members.consent.above.is_some() && members.admins.len() > 1;
+                let acts = |id: DeviceId| !(needs_consent && members.consent.is_suspended(id));
                 (members.devices.iter().filter(|(device, _)| acts(**device)))
                     .all(|(device, user)| !devices.contains(device) && !users.contains(user))
                     && !devices

@@ -18,6 +18,7 @@ use super::{
 };
 use crate::{
     catalog::select,
+    kept_content::Manner,
     marker,
     violation::{Checked, ensure, violation},
 };
@@ -30,6 +31,7 @@ pub enum Made {
         changes: Vec<Audience>,
         /// The same device's writes that inserted rows which it updates.
         builds_on: Vec<WriteId>,
+        manner: Manner,
     },
     /// A restore, a dismissal, a move, or any write whose commit was never answered.
     Repair { audiences: Vec<Audience> },
@@ -498,14 +500,13 @@ impl Checker {
                 (Some(before), Some(now)) => {
                     let now = &without_replaced_rows(before, now);
                     let has_every_value = markers(&made) == markers(&content);
+                    let manner = match &item.made {
+                        Made::Write { manner, .. } => manner,
+                        _ => &Manner::Plain,
+                    };
                     has_every_value
-                        && (before.len() == now.len()
-                            || lacks_only_cascades(
-                                &self.expecting()?.at(item.made_at).catalog.tables,
-                                before,
-                                now,
-                            ))
-                        || is_its_key_update(before, now)
+                        && (before.len() == now.len() || manner.lacks_only_cascades(before, now))
+                        || manner.is_its_key_update(now)
                 }
                 _ => kept == item.content,
             };
@@ -1119,8 +1120,9 @@ impl Checker {
         let Some(phone) = self.holders_of(write.author, write.id).next() else {
             return Ok(());
         };
-        let Some(Made::Write { changes, builds_on }) =
-            self.watched[phone].items.get(&write.id).map(|it| &it.made)
+        let Some(Made::Write {
+            changes, builds_on, ..
+        }) = self.watched[phone].items.get(&write.id).map(|it| &it.made)
         else {
             return Ok(());
         };
@@ -1171,48 +1173,4 @@ fn without_replaced_rows(
         it["change"] == "delete" && has(kept, "insert", it) && has(made, "update", it)
     };
     kept.iter().filter(|it| !is_replaced(it)).cloned().collect()
-}
-
-/// A rejected strict write does not keep the deletes that followed from its own.
-fn lacks_only_cascades(
-    tables: &[crate::catalog::ModelTable],
-    made: &[serde_json::Value],
-    kept: &[serde_json::Value],
-) -> bool {
-    let is_a_delete = |it: &&serde_json::Value| it["change"] == "delete";
-    let deletes_from = |table: &str| {
-        made.iter()
-            .filter(is_a_delete)
-            .any(|it| it["table"] == table)
-    };
-    let may_follow = |change: &serde_json::Value| {
-        let table = tables.iter().filter(|it| change["table"] == it.name);
-        (table.flat_map(|it| &it.references))
-            .any(|it| it.on_delete == "CASCADE" && deletes_from(&it.parent))
-    };
-    let is_kept = |change: &serde_json::Value| {
-        let key = crate::catalog::key_in(&change["content"]);
-        kept.iter()
-            .filter(is_a_delete)
-            .any(|it| crate::catalog::key_in(&it["content"]) == key)
-    };
-    let others = |all: &[serde_json::Value]| all.len() - all.iter().filter(is_a_delete).count();
-    others(made) == others(kept)
-        && (others(kept) + 1..made.len()).contains(&kept.len())
-        && made
-            .iter()
-            .filter(is_a_delete)
-            .all(|it| is_kept(it) || may_follow(it))
-}
-
-/// A rejected update of a key keeps the two keys, and nothing else of the row or its children.
-fn is_its_key_update(made: &[serde_json::Value], kept: &[serde_json::Value]) -> bool {
-    let has = |kind: &str, key: &serde_json::Value| {
-        (made.iter())
-            .any(|it| it["change"] == kind && crate::catalog::key_in(&it["content"]) == key)
-    };
-    let [update] = kept else { return false };
-    let keys = crate::catalog::key_in(&update["content"]);
-    let count = |kind: &str| made.iter().filter(|it| it["change"] == kind).count();
-    count("delete") == count("insert") && has("delete", &keys["from"]) && has("insert", &keys["to"])
 }

@@ -125,10 +125,18 @@ impl Checker {
                 .inspect(|reason| self.diary.count(format!("reload: {reason}")))
                 .is_some()
         };
+        // A key that was kept from a suspended device excuses no other device.
+        let was_suspended = || {
+            let ids = &self.watched[phone].ids;
+            (self.states_since(0).iter())
+                .any(|(_, it)| ids.iter().any(|id| it.consent.is_suspended(*id)))
+        };
+        let may_lack_key =
+            |it| self.may_never_get_key(it) || self.may_lack_key(it) && was_suspended();
         let hidden = before
             .ready
             .difference(&sight.ready)
-            .filter(|it| !self.may_lack_key(**it) && !self.may_lack_key(Audience::Store))
+            .filter(|it| !may_lack_key(**it) && !may_lack_key(Audience::Store))
             .filter(|it| (**it == Audience::Store || !was_on_hold(**it)) && !must_reload(**it));
         for &audience in before.listed.difference(&sight.listed).chain(hidden) {
             let was_removed = self.members.lost_since(id, audience, before.position)
@@ -168,7 +176,7 @@ impl Checker {
             let is_leaving_without_it = self.members.lost_since(id, audience, position)
                 && self.members.owner(id).is_some_and(had_lapsed);
             ensure!(
-                self.may_lack_key(audience)
+                may_lack_key(audience)
                     || is_denied_keys
                     || was_on_hold(audience)
                     || is_leaving_without_it,

@@ -232,9 +232,15 @@ impl Round<'_> {
         })
     }
 
-    /// Whether plain SQLite ends with the same rows if one of the write's assignments is left out.
+    /// Whether one of the write's assignments makes a difference in plain SQLite, and none once the migration has run.
     fn is_masked(&self, changes: &[Change]) -> Checked<bool> {
         let rows = |changes: &[Change]| self.run_plainly(&[changes], &[0], &mut Once::default());
+        let unmigrated = |changes: &[Change]| -> Checked<Vec<String>> {
+            let (plain, table) = (self.story.plain()?, &self.first);
+            let write = String::from_iter(changes.iter().map(|it| table.spell(it, &table.columns)));
+            plain.execute_batch(&(table.create(&table.name) + &self.seeds + &write))?;
+            Ok(plain_rows(&plain, &table.select())?)
+        };
         for (index, change) in changes.iter().enumerate() {
             let Change::Update(key, values) = change else {
                 continue;
@@ -243,7 +249,7 @@ impl Round<'_> {
                 let (mut fewer, mut values) = (changes.to_vec(), values.clone());
                 values.remove(left_out);
                 fewer[index] = Change::Update(*key, values);
-                if rows(&fewer)? == rows(changes)? {
+                if rows(&fewer)? == rows(changes)? && unmigrated(&fewer)? != unmigrated(changes)? {
                     return Ok(true);
                 }
             }

@@ -13,6 +13,7 @@ use crate::{
         writes::committed,
     },
     diary::Diary,
+    kept_content::Manner,
     mix::Mix,
     story::{conclude, found},
     violation::Checked,
@@ -181,7 +182,7 @@ impl World {
         write: impl FnOnce(&Device) -> circlestore::Result<Option<WriteId>>,
     ) -> Checked {
         let id = write(self.phones[phone].device())?.unwrap();
-        committed(self, phone, id, &[])?;
+        committed(self, phone, id, &[], Manner::Plain)?;
         self.go_on(phone, Ok(()))
     }
 
