@@ -494,6 +494,39 @@ fn after_the_retention_a_restore_brings_back_a_parent_with_a_value_larger_than_a
 }
 
 #[test]
+fn a_restore_that_was_cut_off_after_its_inserts_fills_in_only_what_nobody_has_edited() {
+    let mut device = Device::new(
+        "CREATE TABLE scan (id INT PRIMARY KEY, pair INT REFERENCES scan ON DELETE CASCADE, front BLOB NOT NULL, back /* merge: first */);
+         CREATE TABLE finding (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, scan INT REFERENCES scan ON DELETE CASCADE)",
+        &[A],
+    );
+    device.write("INSERT INTO scan VALUES (1, NULL, zeroblob(1500000), NULL)");
+    device.write("UPDATE scan SET back = hex(zeroblob(700000))");
+    device.write("INSERT INTO scan VALUES (2, 1, zeroblob(1500000), NULL)");
+    device.write("UPDATE scan SET pair = 2 WHERE id = 1; INSERT INTO finding VALUES ($A, 2)");
+    let delete = device.write("DELETE FROM scan WHERE id = 1");
+    device.forget_all();
+    let steps = device.rows.restore_planner().plan_parents(delete.id, None);
+    let mut steps = steps.unwrap().into_iter();
+    while device.read("SELECT id FROM scan").len() < 2 {
+        let draft = device
+            .rows
+            .restore_planner()
+            .draft_step(steps.next().unwrap());
+        assert_eq!(device.loss(&Entry::new(draft.unwrap().parts)), None);
+    }
+    assert!(steps.next().is_some(), "the restore is not cut off");
+    device.write(
+        "UPDATE scan SET back = 'edited' WHERE id = 1; UPDATE scan SET front = x'00' WHERE id = 2",
+    );
+
+    assert_eq!(crate::undeleting::restore(&mut device, &delete), Ok(()));
+    let scans = "SELECT pair, length(front), ifnull(substr(back, 1, 9), '') FROM scan ORDER BY id";
+    assert_eq!(device.read(scans), ["2|1500000|edited", "1|1|"]);
+    assert_eq!(device.read("SELECT scan FROM finding"), ["2"]);
+}
+
+#[test]
 fn a_piece_of_a_long_value_is_appended_only_to_the_pieces_before_it() {
     let (mut device, delete, _) = with_a_long_parent_forgotten("hex(zeroblob(800000))", "a || a");
     let append = bring_back_parents(&mut device, &delete, 3).remove(2);
