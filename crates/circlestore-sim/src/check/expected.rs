@@ -60,15 +60,6 @@ pub struct Opened {
     pub is_chained: bool,
 }
 
-impl Opened {
-    /// Whether a part has gone out empty, as one must that builds on a move which has not applied.
-    pub fn is_withheld(&self) -> bool {
-        let is_emptied =
-            |it: &OpenedPart| it.terms.purpose == WritePurpose::Move && it.withdrawn_for.is_some();
-        self.withdrawn && self.parts.values().flatten().any(is_emptied)
-    }
-}
-
 #[derive(Clone)]
 pub struct ExpectedState {
     pub catalog: Rc<ModelCatalog>,

@@ -605,10 +605,7 @@ impl Checker {
             {
                 self.diary.count("restore that names rows");
             }
-            match opened.is_withheld() {
-                true => self.diary.count("write that is withheld with a move"),
-                false => self.check_content(&opened, &verdicts)?,
-            }
+            self.check_content(&opened, &verdicts)?;
         }
         Ok(())
     }

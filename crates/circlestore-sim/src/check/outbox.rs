@@ -1131,8 +1131,22 @@ impl Checker {
                 .flat_map(|it| &it.changes)
                 .map(move |_| audience)
         });
+        // A part that builds on a move which has not applied goes out empty. A move is one of the repairs.
+        let items = &self.watched[phone].items;
+        let is_withheld = |audience: &Audience| {
+            let may_be_its_move = |it: &ObservedItem| {
+                it.order < items[&write.id].order && matches!(it.made, Made::Repair { .. })
+            };
+            let part = write.parts.get(audience).and_then(Option::as_ref);
+            write.withdrawn
+                && part.is_some_and(|it| it.changes.is_empty())
+                && items.values().any(may_be_its_move)
+        };
+        if changes.iter().any(is_withheld) {
+            self.diary.count("write that is withheld with a move");
+        }
         ensure!(
-            sent.eq(changes),
+            sent.eq(changes.iter().filter(|it| !is_withheld(it))),
             Order,
             "{} reaches the log with other changes than it was made with",
             write.id
