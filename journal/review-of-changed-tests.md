@@ -1,0 +1,58 @@
+# Review of changed tests
+
+A model that had written none of them read the changes to existing tests and checkers, and judged whether each is as strict as before.
+
+## From ddc8706e to a386bceb
+
+### Looser
+
+| where | how | outcome |
+| --- | --- | --- |
+| `end_to_end/restoring.rs`, the cycle of parents | An undo now brings the rows back whole, so no restore was cut off after its inserts. | Mended. A new test in `fold/large_rows.rs` stops a real restore there, edits both rows, and restores again. It passes. |
+| the simulation's `is_withheld` | One empty part ended all checks of a write's content, on the device's word. | Narrowed. The other parts must be whole, and the device must have made a move, restore, undo or dismissal before, or an unanswered commit. Still looser: it does not show that the part built on a move. |
+| `fold/histories.rs` | Every random write now claims to have seen every key pass. | Still looser. Late writes to passed keys are left to `fold/passed_keys.rs` and the simulation. |
+| `migrating/judge.rs`, `is_spelled_alike` | The judge is stricter than before, but lets a late reference land on a key's new row once a migration has converted the value. That copies the product's limit. | Still an excuse. Whether an expected failure covers it was not checked. |
+| `regressions/backups.rs` and `copies.rs` | Two scenes now require `applied` where they required `unknown`, which is stricter. They no longer reach a migration that is given up. | No scene replaces that. |
+| `check/key_holders.rs`, paper keys | `WouldDestroy` is accepted if the others have only paper keys. | Left. The guide now has that rule, and the checker's condition is the same. |
+| the page file's `storage.rs` | Both limits leave out 4,032 bytes a commit. | Left. That is exactly the new parity, in a block that was written before, and [its cost is recorded](bugs/K25-damage-to-a-folder.md). All else has the old limit. |
+
+### As strict, or stricter
+
+| where | why |
+| --- | --- |
+| `end_to_end/restoring.rs`, rows for a digest | It compares the notes' values, requires no conflicts, and still compares digests between devices. |
+| seed 418, `migrating/judge.rs` | The judge now keeps a late reference off a new row in more cases. It expects one outcome, as before. |
+| seed 832, `check/key_holders.rs` | Silence now needs a relay's refusal and no recent sign of life. A relay that restarts does forget its connections. |
+| seed 47, `actions/recovery.rs` | A suspended admin uses her paper key, as one without a phone did. No check changed. She also does so when another admin could reinstate her. |
+| `check/passed_keys.rs`, `expected.rs`, `undos.rs`, `versions.rs` | They expect exact rows under the new rule. They take what an author saw from her part, so they would not notice a false claim there. |
+| `check/outbox.rs`, `restoring/verdict.rs`, `people.rs`, `chronicle.rs`, the promise check's `judge.py` and `loss.py` | Each loses an excuse or gains a check. |
+| `restoring/ledger.rs` | It counts a stopped device's row only if that had its verdict at the same position. |
+| `regressions/returns.rs`, `actions/outboxes.rs`, the relay's contract | Both the old and the new keeping of receipts are tested. |
+| `mutants/list.rs` | Four edits follow moved code. They were not run for this review. |
+| tests that damage a page file, in Rust, Kotlin and TypeScript | They also spoil the new parity, so the same damage stays. `decay.rs` no longer excuses the last blocks. |
+| `attacks/backups.rs`, `restored_copies.rs`, `unreadable_circles.rs`, `three_copies.rs` | More writes must apply, and the lies cover the new message. |
+| `attacks/resuming.rs` | A sum whose change is back must leave the list. The list is still compared exactly. |
+| `attacks/forgetting.rs`, `overtaken_deletes.rs`, `repeated_undos.rs`, `voided_rows.rs`, `vouching.rs` | Only their setup changed. |
+| `fold/counters.rs`, `rowids.rs`, `deleted_rows.rs`, `undeleting.rs`, `triggered_searches.rs` | They follow changed rules with exact values, or have more cases. |
+| `elections_test.go` | One setup statement overrides the new read-only start. The waits and assertions are the same. |
+| `check_restarts.py` | It requires the outcome of a plain restart. |
+| `deploy/trial/devices/record.py` | Only a comment changed. It still damages none of the last 18 blocks. |
+| golden vectors, the relay's sessions and trimming, the lab, the fuzzer | They follow new messages and fields. |
+
+The deleted scripts of `open-bugs/` were not run again.
+
+## The promise check at a386bceb
+
+Its model does not know [the rule for passed keys](passed-keys.md). Four runs with `--strict` on an embedded relay gave these counts. None ran on the cluster.
+
+| run | promises held | broken |
+| --- | --- | --- |
+| `1 --scenes` | 53 | 0 |
+| `9701 40 --behind`, with a plain `restart` | 74 | 16 |
+| `9801 90` | 68 | 20 |
+| `9802 90 --storm` | 72 | 17 |
+
+The first wrong verdict of two runs is a `ParentMissing` that the model lacks, which fits that rule. The failures were not traced, so a real bug may be among them.
+
+P81 held in the run with a plain `restart`. In the earlier record that broke it, the store stayed stopped for 220 s. The sleeping device's last sync came in that time,
+so its one write was still pending. Why the store waited is not known, since the record has no `restart --status`.
