@@ -208,6 +208,7 @@ impl Judge {
                 });
                 let has_deleted_a_parent = |it: &Touch| {
                     matches!(it.action, Action::Delete)
+                        && it.position > item.read
                         && changes
                             .iter()
                             .any(|change| change.parent().map(Key::Client) == Some(it.key))
