@@ -10,8 +10,9 @@ use crate::catalog::{ModelCatalog, ModelRow, key_in};
 #[derive(Debug, Clone)]
 pub enum Manner {
     Plain,
-    Strict {
-        /// Each row that it saw, with each parent whose delete cascades to that row.
+    /// A strict write names these rows too. So does one that sends a delete action, since that makes it strict.
+    Cascading {
+        /// Each row that went although no statement deleted it, with each parent whose delete cascades to that row.
         cascades: Vec<(ModelRow, ModelRow)>,
     },
     /// By one statement, which sets a row's key and nothing else.
@@ -23,10 +24,17 @@ pub enum Manner {
 
 impl Manner {
     /// `rows` has every form that a row had during the transaction.
-    pub fn strict(catalog: &ModelCatalog, rows: &BTreeSet<ModelRow>) -> Self {
+    pub fn cascading(
+        catalog: &ModelCatalog,
+        rows: &BTreeSet<ModelRow>,
+        went_by_itself: impl Fn(&ModelRow) -> bool,
+    ) -> Self {
         let mut cascades = Vec::new();
         for table in &catalog.tables {
-            for child in rows.iter().filter(|it| it.table == table.name) {
+            for child in rows
+                .iter()
+                .filter(|it| it.table == table.name && went_by_itself(it))
+            {
                 let cells: Vec<Value> = serde_json::from_str(&child.values).unwrap_or_default();
                 let cell = |name: &str| {
                     let index = table.columns.iter().position(|it| it.name == name);
@@ -44,7 +52,7 @@ impl Manner {
                 }
             }
         }
-        Self::Strict { cascades }
+        Self::Cascading { cascades }
     }
 
     /// Both keys are SQL literals.
@@ -66,7 +74,7 @@ impl Manner {
 
     /// A rejected strict write does not keep the deletes that follow from one that it keeps.
     pub fn lacks_only_cascades(&self, made: &[Value], kept: &[Value]) -> bool {
-        let Self::Strict { cascades } = self else {
+        let Self::Cascading { cascades } = self else {
             return false;
         };
         let is_a_delete = |it: &&Value| it["change"] == "delete";
@@ -117,9 +125,9 @@ mod tests {
     }
 
     #[test]
-    fn only_a_strict_write_may_lack_a_delete_and_only_of_a_kept_deletes_descendant() {
+    fn a_write_may_lack_only_the_delete_of_a_kept_deletes_descendant() {
         let row = |table, id| ModelRow::from_texts(["store", table, id, ""].map(str::to_owned));
-        let strict = Manner::Strict {
+        let strict = Manner::Cascading {
             cascades: vec![(row("bed", "1"), row("ward", "1"))],
         };
         let made = [delete("ward", 1), delete("bed", 2), delete("bed", 1)];

@@ -152,6 +152,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     let counter = screens::counter(world, phone);
     let is_strict = world.rng.u8(..8) == 0;
     let mut seen = Seen::new(writer.rows.clone());
+    let mut deleted = Vec::new();
     let rules = LocalRules::of(world, phone)?;
     let result = world.use_app(phone, |device| {
         device.transaction(|transaction| {
@@ -171,6 +172,7 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
                     )
                 });
                 let awaiting = Seen::awaiting(transaction, &catalog)?;
+                let earlier = touched.len();
                 touched.extend(
                     transaction
                         .execute(&sql, &[])?
@@ -180,6 +182,9 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
                         .map(ModelRow::from_texts),
                 );
                 seen.note(transaction, &catalog, (audience, &sql), awaiting)?;
+                if sql.starts_with("DELETE") {
+                    deleted.extend_from_slice(&touched[earlier..]);
+                }
                 writer.rows.extend(
                     touched
                         .last()
@@ -199,10 +204,9 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
         );
     }
     let is_forbidden = rules.is_some_and(|it| it.forbid_changes(audiences, seen.rows()));
-    let manner = match is_strict {
-        true => Manner::strict(&catalog, seen.all_forms()),
-        false => Manner::Plain,
-    };
+    let went_by_itself =
+        |row: &ModelRow| (seen.rows().iter().chain(&deleted)).all(|it| it.key() != row.key());
+    let manner = Manner::cascading(&catalog, seen.all_forms(), went_by_itself);
     if matches!(result, Some(Ok(_))) {
         seen.check(world, phone, &catalog)?;
     }
