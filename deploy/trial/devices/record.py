@@ -259,17 +259,19 @@ def worn(device):
         insist(device, "sync")
         count_a_write(device)
         with open(path, "r+b", buffering=0) as file:
-            # These blocks are in groups.
-            at = random.randrange(4, os.path.getsize(path) // size - 18) * size
-            before, noise = os.pread(file.fileno(), size, at), random.choice([os.urandom(size), bytes(size)])
+            # The last 18 blocks have a parity of their own, and the newest writes.
+            blocks = -(-os.path.getsize(path) // size)
+            at = random.randrange(random.choice([4, max(4, blocks - 18)]), blocks) * size
+            before = os.pread(file.fileno(), size, at)
+            noise = random.choice([os.urandom, bytes])(len(before))
             os.pwrite(file.fileno(), noise, at)
             look(device)
             note("inspected", device, faults=inspect(device))
             count_a_write(device)
             call(device, "doctor")
-            note("damaged", device, rebuilt=os.pread(file.fileno(), size, at) == before)
+            note("damaged", device, rebuilt=os.pread(file.fileno(), len(before), at) == before)
             # A block that nothing reads stays damaged, and a second one in its group would be too many.
-            if os.pread(file.fileno(), size, at) == noise:
+            if os.pread(file.fileno(), len(noise), at) == noise:
                 os.pwrite(file.fileno(), before, at)
         rest(1)
 
