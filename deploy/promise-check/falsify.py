@@ -49,6 +49,13 @@ def a_saved_write_is_not_in_the_log(record, judge):
         it["entries"] = [entry for entry in it["entries"] if entry["position"] != position]
 
 
+@breaks(22)
+def a_late_child_goes_to_the_new_row_of_its_parents_key(record: Record, judge: Judge) -> None:
+    position = [at for at, it in judge.log.items() if it.get("missed") and list(it["verdicts"].values()) == ["ParentMissing"]][-1]
+    for entry in entries(record, lambda it: it["position"] == position):
+        entry["verdict"] = "applied"
+
+
 @breaks(3)
 def an_outbox_forgets_an_item(record, _):
     in_last_view(record, lambda view: view.outbox.pop(), "boss")
@@ -445,7 +452,7 @@ def falsify(root, judge):
         except (AssertionError, IndexError, StopIteration):
             print(f"this record gives no occasion for: {lie.__name__}")
             continue
-        is_noticed = len(Judge(record).broken[promise]) > len(judge.broken[promise])
+        is_noticed = len(Judge(record, judge.remembered).broken[promise]) > len(judge.broken[promise])
         missed += not is_noticed
         print(f"{'noticed' if is_noticed else 'NOT NOTICED'} as P{promise}: {lie.__name__.replace('_', ' ')}", flush=True)
     return bool(missed)

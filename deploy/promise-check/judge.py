@@ -14,9 +14,10 @@ import defaults
 import feeds
 import files
 import hosting
+from keys import NEVER_PASSED, Place, Return
 from loss import Loss
-from model import CODES, STORE_PARENTS, Model, filled, footprint, plain, reference, tidy
-from undos import Undos, UnknownRows
+from model import CODES, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
+from undos import Undos, UnknownRows, rows_written
 
 ANSWERS = defaults.ANSWERS | hosting.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
@@ -106,9 +107,19 @@ class Record:
         return json.loads(gzip.decompress((self.root / "views" / read["file"]).read_bytes())) if read["file"] else []
 
 
+def judge_record(root: Path) -> "Judge":
+    """The log does not show when a row that has left its key is forgotten. Where that matters, one of the two answers must explain the whole record."""
+    judge, tried = Judge(Record(root)), set()
+    faults = lambda it: sum(map(len, it.broken.values()))
+    while faults(judge) and (doubt := next((it for it in judge.model.keys.decisive if it not in tried), None)):
+        tried.add(doubt)
+        judge = min(judge, Judge(Record(root), judge.remembered | {doubt}), key=faults)
+    return judge
+
+
 class Judge:
-    def __init__(self, record):
-        self.record, self.of = record, record.of
+    def __init__(self, record, remembered: frozenset[Return] = frozenset()):
+        self.record, self.of, self.remembered = record, record.of, remembered
         self.checked, self.broken, self.excused, self.counts, self.remarks = Counter(), defaultdict(list), defaultdict(list), Counter(), []
         self.phones, self.loss = {it["phone"]: it for it in self.of["born"]}, None
         self.has_short_window = self.of["settings"][0].get("loss_window", inf) < 10**6
@@ -146,6 +157,7 @@ class Judge:
         for original, times in Counter((it["phone"], it["original"]) for it in retries).items():
             self.check(123, times == 1, lambda: f"{original} was retried {times} times")
         self.counts["retries"] = len(retries)
+        self.by_token = {it["token"]: it for it in self.of["write"] if it["saw"]}
         self.migrations = {it["id"]: it for it in self.of["migration"]}
         self.dismissed = {id for it in self.of["dismissed"] for id in it["ids"]} | {it["original"] for it in retries}
         self.all_circles = {it["reply"].get("id") for it in self.of["order"] if it["shape"] == "create"}
@@ -302,10 +314,13 @@ class Judge:
         return aud not in self.audited or any(end > position and asked <= when for _, end, asked in periods)
 
     def replay(self):
-        self.model, self.conflicts_seen, self.furthest = Model(), {}, {}
+        self.model, self.conflicts_seen, self.furthest = Model(self.is_surely_remembered, self.remembered), {}, {}
+        # The names that a lost part's conflicts may have in the place of its verdict, by audience and position.
+        self.other_names: dict[tuple[str, int], set[str]] = {}
         self.failed, self.last_migration, self.gone_at_migration = defaultdict(int), 0, {}
         for _, table, aud, row in [row for it in self.of["imported"] for row in it["rows"]]:
             self.model.rows[aud][table][row["id"]] = row
+        self.withheld: set[str] = set()
         self.find_rejections()
         self.undos = Undos(self)
         self.copies = feeds.replay_feeds(self)
@@ -320,6 +335,10 @@ class Judge:
                     self.complete = position - 1
                     self.remarks.append(f"The record does not say which deleted rows {entry['id']} at {position} names, so the model stops there: {short(doubt)}")
 
+    def is_surely_remembered(self, left_at: float, position: float) -> bool:
+        """An undecided write has no position, and so no time."""
+        return position in self.log and self.is_retained(left_at, datetime.fromisoformat(self.log[position]["saved_at"]).timestamp())
+
     def find_rejections(self):
         """The rows that each user's writes touched and that never entered the log."""
         self.unlogged = defaultdict(set)
@@ -332,7 +351,7 @@ class Judge:
         parts, saw = defaultdict(list), iter(item["saw"])
         item["reads"] = []
         for change, table, aud, row in item["changes"]:
-            seen, parent, *children = next(saw) if table not in ("tick", "stock", "scan") else ({} if change != "insert" else None, None)
+            seen, parent, _, *children = next(saw) if table not in ("tick", "stock", "scan") else ({} if change != "insert" else None, None, None)
             if change != "insert" and seen is None:
                 continue
             if change == "new key":
@@ -351,6 +370,47 @@ class Judge:
             if change != "update" or len(row) > 1:
                 parts[aud].append((change, plain(table), row))
         return parts
+
+    def labels_seen(self, item: dict) -> dict[Place, str]:
+        """The label of each row that a plain write updates, deletes or references, as its transaction saw it."""
+        labels = {}
+        changes = [it for it in item.get("changes", []) if it[1] not in ("tick", "stock", "scan")]
+        for (change, table, aud, row), (seen, _, parent_label, *children) in zip(changes, item.get("saw") or []):
+            if seen and change != "insert":
+                labels[aud, plain(table), row["id"]] = seen.get("label")
+            if parent_label:
+                labels[parent_of(aud, plain(table), row)] = parent_label
+            labels.update({(aud, "intake", it["id"]): it["label"] for it in children[0]} if children else {})
+        return {place: it for place, it in labels.items() if it and place[1] not in NEVER_PASSED}
+
+    def means(self, item: dict, parts: dict) -> dict[Place, str]:
+        """The rows that a write means. Its author may have seen one with the label of an update of hers that never reached it."""
+        if item["kind"] == "move":
+            return self.parents_of_moved_rows(item, parts)
+        labels, keys = self.labels_seen(item), self.model.keys
+        for place in labels:
+            while not keys.has_borne(place, labels[place]) and (earlier := self.labels_seen(self.by_token.get(labels[place], {})).get(place)):
+                labels[place] = earlier
+            # A row that is moved back keeps its label, even where it counts as another.
+            holder = keys.holders.get(place)
+            if holder and labels[place] in keys.labels[place, holder] and self.has_seen(item, keys.arrived_at[place]):
+                labels[place] = holder
+        return labels
+
+    def has_seen(self, item: dict, position: float) -> bool:
+        """Whether its device is known to have shown the write at that position. An undecided one has none, and is its own."""
+        item = self.items.get(item.get("original"), item)
+        return position == inf or position <= self.floor(item) or any(it["id"] == self.log[position]["id"] and it["t"] < item["began"] for it in self.made[item["phone"]])
+
+    def parents_of_moved_rows(self, item: dict, parts: dict) -> dict[Place, str]:
+        """A moved row keeps the parent that it had. If the row has lost it meanwhile, whatever has that key now is another."""
+        source, means = self.model.rows[item["words"][-3]], {}
+        for aud, changes in parts.items():
+            for change, table, row in changes:
+                parent = change == "insert" and parent_of(aud, table, row)
+                if parent and parent[1] in STORE_PARENTS and source[table].get(row["id"], {}).get(parent[1]) != parent[2]:
+                    means[parent] = "a deleted row"
+        return means
 
     def floor(self, item):
         return max([it["position"] for it in self.progress[item["phone"]] if it["t"] < item["began"]], default=0)
@@ -386,11 +446,13 @@ class Judge:
             it["kind"] in ("restore", "undo", "move") and it["t"] < item["began"] and self.positions.get(it["id"], [inf])[-1] > floor
             and not any("applied" in self.log[at]["verdicts"].values() for at in self.positions.get(it["id"], [])) for it in self.made[item["phone"]])
 
-    def read_rules(self, item):
+    def read_rules(self, item, means):
         """The rules that depend on what the author read: `first`, strict writes, and building on a write that lost."""
         must = set()
         for change, table, aud, row, seen, parent_born in item.get("reads", []):
-            now = self.model.rows[aud][table].get(row.get("id"))
+            place = aud, table, row.get("id")
+            there = self.model.rows[aud][table].get(place[2])
+            now = there if self.model.keys.is_holder(place, means.get(place)) else None
             if table == "locker":
                 is_late = (parent_born or 0) != self.model.rekeyings
                 must.update(["SchemaChanged"] * (is_late and change != "insert"))
@@ -401,10 +463,21 @@ class Judge:
                 must.add("ChangedSinceRead")
             column = reference(table)[0]
             parent = self.model.rows["store" if column in STORE_PARENTS else aud][column].get(row.get(column)) if parent_born else None
-            for born, there in [((seen or {}).get("born"), now), (parent_born, parent)]:
-                if born and there and there.get("born") != born and not any(it.get("born") == born for it in self.model.ever[there["id"]]):
+            for born, found in [((seen or {}).get("born"), there), (parent_born, parent)]:
+                if born and found and found.get("born") != born and not any(it.get("born") == born for it in self.model.ever[found["id"]]):
                     must.add("DependsOnLostWrite")
         return must
+
+    def is_conversion_a_guess(self, item: dict, aud: str, changes: list[tuple]) -> bool:
+        """Whether the part references a ward that has been deleted, and the wards' codes have changed, both since its author looked."""
+        floor = self.floor(self.items.get(item.get("original"), item))
+        wards = [parent_of(aud, table, row) for _, table, row in changes if row.get("ward")]
+        return self.model.recoded_at > floor and any(self.model.keys.has_left_since(it, floor) for it in wards)
+
+    def builds_on_undecided_writes(self, item: dict, aud: str, changes: list[tuple]) -> bool:
+        """Whether the part uses a row that one of its device's undecided writes may have brought."""
+        keys = set(footprint({aud: changes}))
+        return any(it["kind"] != "write" or rows_written(it, "insert") & keys for it in self.undos.undecided_before(item))
 
     def fold(self, position, entry):
         model, item, parts, verdicts = self.model, self.items.get(entry["id"]), entry["parts"], entry["verdicts"]
@@ -439,8 +512,11 @@ class Judge:
         if "saw" in item:
             model.touched, model.cascaded = set(), []
             self.check_changes(item, parts, where)
-        read = self.read_rules(item)
-        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.undos.named_by(item, applied), renamed_by(item))
+        means = self.means(item, parts)
+        read = self.read_rules(item, means)
+        entry["missed"] = [it for it, meant in means.items() if it[2] in model.rows[it[0]][it[1]] and not model.keys.is_holder(it, meant)]
+        self.counts["writes that meant an earlier row of a key"] += bool(entry["missed"])
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.undos.named_by(item, applied), renamed_by(item), means)
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
@@ -456,6 +532,8 @@ class Judge:
                 self.check(90, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
             if kind == "move":
                 self.check(33, "orphan" not in may, lambda: f"{where()}, but a delete in the store had overtaken it")
+            if model.gives_to_another_parent:
+                self.excused[10].append(f"{where()}, but after the retention it has set a circle's reference to another row of its key")
             if "orphan" in may:
                 self.excused[26].append(f"{where()}, but a row of it was set aside by the orphan rule")
             self.check(22, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
@@ -467,6 +545,8 @@ class Judge:
             model.commit(position)
             return
         model.roll_back()
+        guessed = {aud for aud, changes in parts.items() if self.is_conversion_a_guess(item, aud, changes)}
+        reasons = reasons | {"SchemaChanged"} if guessed else reasons
         is_justified = errors == {"DeviceCopied"} and any(it["parent"] and it["user"] == entry["name"] for it in self.phones.values())
         if len(parts) == 1 and errors and errors <= EXACT and kind == "write":
             is_justified = errors <= reasons
@@ -486,9 +566,13 @@ class Judge:
         for promise, names in {21: {"DuplicateKey", "UniqueTaken"}, 29: {"ChangedSinceRead", "CheckFailed"}, 30: {"DependsOnLostWrite"}, 14: {"DeviceCopied"}}.items():
             self.checked[promise] += bool(names & errors)
         self.failed.update(dict.fromkeys(footprint(parts), position))
+        model.means = means
         for aud, changes in parts.items() if kind == "write" else ():
             # The conflicts of a part that cannot be converted have that name, whatever its verdict.
             error = "SchemaChanged" if aud == "store" and "SchemaChanged" in read else verdicts[aud]
+            # A part that builds on a lost write is listed so, and so is one that builds on any and is withdrawn. Only spanning writes are.
+            is_dependent = error != "SchemaChanged" and len(parts) > 1 and (self.rests_on_a_loss(item, {aud: changes}) or self.builds_on_undecided_writes(item, aud, changes))
+            self.other_names[aud, position] = set(["DependsOnLostWrite"] * bool(is_dependent) + ["SchemaChanged"] * (aud in guessed))
             for change, table, row in self.meant(item, changes):
                 model.keep(aud, position, error, change, table, row)
         model.touched = set()
@@ -517,12 +601,27 @@ class Judge:
         never_came = migrations and self.rests_on_a_loss(item, {"store": [wanted]})
         return (change, table, {**row, parent: None}) if was_deleted or never_came else wanted
 
+    def builds_on_a_failed_move(self, item: dict, aud: str, changes: list[tuple]) -> bool:
+        """Such a part goes out empty, and only its author's outbox keeps its content. The record lacks the keys of a moved row's descendants."""
+        used = set(footprint({aud: changes}))
+        for move in self.undos.undecided_before(item):
+            has_applied = any("applied" in self.log[at]["verdicts"].values() for at in self.positions.get(move["id"], []))
+            if move["kind"] == "move" and not has_applied and move["words"][-1] == aud:
+                table, key = plain(move["words"][2]), move["words"][3]
+                if (aud, table, key) in used or any(change != "insert" and reference(child)[0] == table for change, child, _ in changes):
+                    return True
+        return False
+
     def check_changes(self, item, parts, where):
         """The log has exactly what the app's statements did: no delete or anything else besides, and no less."""
         def canonical(changes):
             return sorted(str((change, table, sorted((k, v) for k, v in filled(row).items() if k != "id" or table not in ("tick", "note")))) for change, table, row in changes)
         wanted = {aud: [self.as_converted(item, it, parts.get(aud, [])) for it in changes] for aud, changes in self.intended(item).items()}
         for aud in (set(wanted) | set(parts)) & self.audited:
+            if parts.get(aud) == [] and self.builds_on_a_failed_move(item, aud, wanted.get(aud, [])):
+                self.withheld.add(item["id"])
+                self.counts["parts withheld with a move"] += 1
+                continue
             # A strict delete also names the children that its author saw go.
             parents = {table for change, table, _ in wanted.get(aud, []) if change == "delete" and item["strict"]}
             ours, theirs = canonical(wanted.get(aud, [])), canonical(it for it in parts.get(aud, []) if it[0] != "delete" or reference(it[1])[0] not in parents)
@@ -664,8 +763,9 @@ class Judge:
                     continue
             length = len(model.journal)
             self.intended(item) if "saw" in item and "reads" not in item else None
-            read = self.read_rules(item) - {"DependsOnLostWrite"}
-            must, may = model.attempt(inf, parts, item["kind"], True, self.undos.named_by(item), renamed_by(item))
+            means = self.means(item, parts)
+            read = self.read_rules(item, means) - {"DependsOnLostWrite"}
+            must, may = model.attempt(inf, parts, item["kind"], True, self.undos.named_by(item), renamed_by(item), means)
             reasons = read.union(*must.values())
             may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
             is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may
@@ -701,7 +801,8 @@ class Judge:
         if first != where():
             self.check(20, digest == hash(tuple(rows)), lambda: f"{where()} and {first} have different conflicts in {aud}")
         line = lambda position, error, table, content: (position, error, table, error != "ColumnDropped" and str(sorted(filled(content).items())))
-        theirs = Counter(line(it[1], it[5], plain(it[6] or "none"), tidy(json.loads(it[8] or "{}"))) for it in rows)
+        name = lambda position, error: self.log[position]["verdicts"][aud] if error in self.other_names.get((aud, position), ()) else error
+        theirs = Counter(line(it[1], name(it[1], it[5]), plain(it[6] or "none"), tidy(json.loads(it[8] or "{}"))) for it in rows)
         ours = Counter(line(position, it["error"], it["table"], it["content"]) for position, its in self.model.conflicts[aud].items() for it in its)
         self.check(5, ours == theirs, lambda: f"{where()}: the conflicts of {aud} lack {short(list(ours - theirs)[:3])} and add {short(list(theirs - ours)[:3])}")
 
@@ -761,8 +862,10 @@ class Judge:
             item = self.items.get(id)
             if state == "rejected":
                 self.undos.rejected_by.setdefault((phone, id), look["t"])
-            if state == "rejected" and item and item["kind"] == "write" and look["final"]:
-                self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the rejected {item['token']} has the content {content}")
+            # What is in the log is purged with its audience.
+            is_withheld = id in self.withheld and view.device not in self.revoked and all(None not in self.roles_since(it[2], self.user_of(phone), self.floor(item)) for it in item["changes"])
+            if (state == "rejected" or is_withheld) and item and item["kind"] == "write" and look["final"]:
+                self.check(6, f"-{item['token']};" in content, lambda: f"{where()}: the {state} {item['token']} has the content {content}")
             if item and state != "pending" and state != "rejected" and kind == "write" and error != "DeviceCopied":
                 for outage in self.of["outage"]:
                     if outage["began"] < item["began"] and look["t"] < outage["t"]:

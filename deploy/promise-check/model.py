@@ -1,7 +1,10 @@
 """What the guides say a log of writes does to rows and conflicts, for schema.sql. It shares no code with the product, and uses no SQLite."""
 import re
 from collections import defaultdict
+from collections.abc import Callable
 from functools import cache
+
+from keys import Keys, Place, Return
 
 # The child table: its referencing column, which is named after its parent, and the delete action.
 REFERENCES = {"visit": ("patient", "cascade"), "trolley": ("patient", "null"), "bill": ("patient", "restrict"), "task": ("patient", "null"),
@@ -40,6 +43,11 @@ def needs(child, parent):
     return action != "null" and (column, child["content"].get(column)) == (parent["table"], parent["content"]["id"])
 
 
+def parent_of(aud: str, table: str, row: dict) -> Place | None:
+    parent = reference(table)[0]
+    return ("store" if parent in STORE_PARENTS else aud, parent, row[parent]) if row.get(parent) else None
+
+
 def footprint(parts):
     for aud, changes in parts.items():
         for _, table, row in changes:
@@ -51,34 +59,58 @@ def footprint(parts):
 
 
 class Model:
-    def __init__(self):
+    def __init__(self, is_retained: Callable[[float, float], bool], remembered: frozenset[Return]) -> None:
         self.rows = defaultdict(lambda: defaultdict(dict))
         self.conflicts = defaultdict(dict)
         self.unique, self.dropped, self.version, self.journal = {"patient", "med"}, set(), 0, []
         self.stirred, self.ever, self.recodings, self.rekeyings = {}, defaultdict(list), 0, 0
+        self.recoded_at = 0
         # What can be undone, by audience and then by (position, kind, table, key). An undo takes its rows off.
         self.deletions, self.files_deletions = defaultdict(dict), False
         # Those, and the conflicts by (audience, position), with the ones that have been resolved since.
         self.filed, self.kept = defaultdict(dict), defaultdict(list)
         # Where each row of the store that others may reference was last deleted, by (table, key).
         self.deleted_at: dict[tuple[str, str], int] = {}
+        # The row that the present write means by each key, and the rows that each deleted row's key and reference meant.
+        self.keys, self.means, self.filed_means = Keys(self.put, is_retained, remembered), {}, {}
 
     def put(self, place, key, value):
         self.journal.append((place, key, place.get(key)))
         place.pop(key, None) if value is None else place.__setitem__(key, value)
 
+    def find(self, place: Place) -> dict | None:
+        """The row under that key, unless the write means another."""
+        aud, table, key = place
+        return self.rows[aud][table].get(key) if self.keys.is_holder(place, self.means.get(place)) else None
+
+    def holders(self, aud: str, table: str, row: dict) -> dict[Place, str | None]:
+        """The rows that a stored row's key and reference stand for."""
+        return {it: self.keys.holders.get(it) for it in [(aud, table, row["id"]), parent_of(aud, table, row)] if it}
+
     def set_row(self, aud, table, key, row):
+        place, old = (aud, table, key), self.rows[aud][table].get(key)
+        parent = self.keys.holders.get(parent_of(aud, table, row or old))
+        if not row:
+            self.keys.leave(place, old, parent, self.position)
+        elif old:
+            self.keys.edit(place, row)
+        else:
+            old_place = next(((aud, *it) for it in self.renamed if it[0] == table), None)
+            self.keys.arrive(place, row, parent, self.position, self.is_bringing_back, old_place)
+            self.means.pop(place, None)
         for it in filter(None, [self.rows[aud][table].get(key), row]):
             self.touched.update(footprint({aud: [(None, table, it)]}))
         self.put(self.rows[aud][table], key, row)
 
     def keep(self, aud, position, error, change, table, content, aside=False, parents=()):
         conflict = {"error": error, "change": change, "table": table, "content": content, "aside": aside, "parents": parents}
+        conflict["means"] = (self.holders(aud, table, content) if aside else {}) | self.means
         self.put(self.conflicts[aud], position, self.conflicts[aud].get(position, []) + [conflict])
 
     def file(self, aud: str, kind: str, table: str, row: dict) -> None:
         if self.files_deletions:
             self.put(self.deletions[aud], (self.position, kind, table, row["id"]), row)
+            self.filed_means[aud, self.position, kind, table, row["id"]] = self.holders(aud, table, row)
 
     def null(self, aud: str, table: str, row: dict, column: str, former: str | None) -> None:
         self.set_row(aud, table, row["id"], filled({**row, column: None}))
@@ -171,17 +203,28 @@ class Model:
                 must.add("AlreadyResolved")
                 continue
             self.put(self.deletions[aud], name, None)
-            now = self.rows[aud][table].get(key)
+            means, parent = dict(self.filed_means.get((aud, *name), {})), parent_of(aud, table, row)
+            if kind == "update" and parent[0] != aud and not self.keys.is_retained(name[0], self.position):
+                # A circle's reference outlasts what the store knows of its parent.
+                self.gives_to_another_parent |= self.keys.is_another(parent, means.pop(parent, None))
+            self.mean(means)
+            now = self.find((aud, table, key))
             if kind == "delete" and table not in self.dropped:
                 changes.append(("insert", table, {column: it for column, it in row.items() if column not in self.dropped}))
             elif kind == "update" and table not in self.dropped and reference(table)[0] not in (now or {}):
                 changes.append(("update", table, row))
         return changes
 
-    def attempt(self, position, parts, kind, is_admin, named=None, renamed=()):
+    def mean(self, means: dict[Place, str | None]) -> None:
+        """A restore or an undo means the rows that its conflicts or deleted rows meant."""
+        self.means = means | self.means
+
+    def attempt(self, position, parts, kind, is_admin, named=None, renamed=(), means=None):
         """Applies a write, whatever it breaks. Returns the rules that it must lose by in each audience, and those that it may lose by."""
         self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
         self.named, self.files_deletions = named or {}, kind != "move"
+        self.means, self.is_bringing_back = dict(means or {}), kind in ("restore", "undo")
+        self.gives_to_another_parent = False
         must, may, self.position, self.renamed = {}, set(), position, set(renamed)
         for aud in sorted(parts, key=lambda it: it != "store"):
             must[aud] = set()
@@ -199,6 +242,8 @@ class Model:
                     must.add("AlreadyResolved")
                 self.put(self.conflicts[aud], row["position"], None)
                 if kind != "dismiss":
+                    for it in named or []:
+                        self.mean(it["means"])
                     self.renamed.update((it["table"], it["content"]["id"]["from"]) for it in named or [] if isinstance((it["content"] or {}).get("id"), dict))
                     self.left_out += self.leave_out(aud, row["position"], named or [])
                     changes = changes + [("insert", it["table"], it["content"]) for it in named or []
@@ -216,7 +261,7 @@ class Model:
                 may.add("SchemaChanged")
             key, whole = row["id"], row
             row = {name: value for name, value in row.items() if name not in self.dropped}
-            old = rows[table].get(key)
+            old = rows[table].get(key) if change == "insert" else self.find((aud, table, key))
             if change == "delete":
                 if old:
                     self.set_row(aud, table, key, None)
@@ -243,11 +288,11 @@ class Model:
                 continue
             new = {**(old or {}), **{name: old[name] + value["add"] if isinstance(value, dict) else value for name, value in row.items()}}
             self.set_row(aud, table, key, filled(new))
-            written.append((table, key, old or {}))
+            written.append((table, key, old or {}, reference(table)[0] in row))
         cascaded_before = len(self.cascaded)
         for table, key in deleted:
             self.delete_actions(aud, aud, table, key, position, must)
-        for table, key, former in written:
+        for table, key, former, sets_reference in written:
             if not (row := rows[table].get(key)):
                 if any(it[:2] == (aud, table) and it[2]["id"] == key for it in self.cascaded[cascaded_before:]):
                     must.add("ParentMissing")
@@ -257,7 +302,8 @@ class Model:
             if table in self.unique and "slot" in row and any(it.get("slot") == row["slot"] and it is not row for it in rows[table].values()):
                 must.add("UniqueTaken")
             parent, action = reference(table)
-            if parent in row and row[parent] not in self.rows["store" if parent in STORE_PARENTS else aud][parent]:
+            place = parent_of(aud, table, row)
+            if place and not (self.find(place) if sets_reference else self.rows[place[0]][parent].get(place[2])):
                 if action == "null":
                     self.null(aud, table, row, parent, former.get(parent))
                 elif spans and aud != "store" and (parent in STORE_PARENTS or self.is_set_aside(aud, parent, row[parent])):
@@ -274,7 +320,8 @@ class Model:
         return any(it["aside"] and (it["table"], it["content"]["id"]) == (table, key) for its in self.conflicts[aud].values() for it in its)
 
     def migrate(self, position, migration):
-        self.position, self.files_deletions = position, False
+        self.position, self.files_deletions, self.means = position, False, {}
+        self.recoded_at = position if migration["what"] == "recode" else self.recoded_at
         self.touched, what, table = set(), migration["what"], plain(migration["table"] or "none")
         self.version += what == "convert"
         self.recodings += what == "recode"

@@ -302,9 +302,12 @@ class Phone:
             if table == "locker":
                 # Its place is taken by the number of times that the table's key had changed.
                 born = "(SELECT rekeyings FROM meta)"
+            parent, parent_label = reference(table)[0], "NULL"
+            if parent in row:
+                parent_label = f"(SELECT label FROM {parent} WHERE id = {quote(row[parent])}{place * (parent not in STORE_PARENTS)})"
             if table not in ("tick", "stock", "scan"):
                 children = f", json((SELECT json_group_array(json_object('id', id, 'med', med, 'label', label)) FROM intake WHERE '{table}' = 'med' AND aud = '{aud}' AND med = '{row.get('id')}'))"
-                reads.append(f"json_array(json((SELECT json_object({whole}) FROM {table} {where})), {born}{children * (change == 'new key')})")
+                reads.append(f"json_array(json((SELECT json_object({whole}) FROM {table} {where})), {born}, {parent_label}{children * (change == 'new key')})")
             values = {name: f"{name} + {it['add']}" if isinstance(it, dict) else f"{it * 1000} + (SELECT version FROM meta)" if name == "level"
                       else f"{quote(it)} || (SELECT coalesce(suffix, '') FROM meta)" if name in CODES else quote(it) for name, it in row.items()}
             if change == "insert":
@@ -1222,8 +1225,23 @@ class Run:
         self.note("late", phones=[it.name for it in late])
         phones = [it for it in phones if it not in late]
         everyone(lambda dice, phone: (phone.user in ("admin", "deputy") or dice.random() < 0.5) and phone.note("reported", error=phone.sync(30).get("error")))
-        # The store is to continue from its best keeper, so that the limits of a restore are judged too.
-        assert "error" not in admin.call("restart", "--destroy")
+        is_anyone_further = max(it.call("status")["position"] for it in phones) > admin.call("status")["position"]
+
+        def give_up_writes() -> None:
+            """The store then continues from its best keeper, so that the limits of a restore are judged too."""
+            assert self.falls_behind and is_anyone_further, "a plain restart is held up, although no device had read further than its admin's"
+            self.note("restart-destroys")
+            assert "error" not in admin.call("restart", "--destroy")
+
+        def see_the_restart_through(deadline: float) -> None:
+            while "error" in admin.sync(5) and time.monotonic() < deadline:
+                if any(it["reason"] == "loss" for it in admin.call("restart", "--status").get("waiting", [])):
+                    return give_up_writes()
+                time.sleep(0.5)
+
+        if refusal := admin.call("restart").get("error"):
+            assert refusal == "WouldDestroy", refusal
+            give_up_writes()
 
         def come_back(dice, phone):
             places = ["store"] + [aud for aud, name, role in phone.view["members"] if name == phone.user and aud != "store" and role in ("member", "manager")][:1]
@@ -1235,7 +1253,10 @@ class Run:
             phone.note("returning")
             for _ in range(dice.choice([0, 1, 4])):
                 phone.sync(kill_after=dice.uniform(0.05, 1))
-            phone.settle(60)
+            deadline = time.monotonic() + 60
+            if phone is admin and not refusal:
+                see_the_restart_through(deadline)
+            phone.settle(max(1, round(deadline - time.monotonic())))
             if phone is admin:
                 phone.note("restarted")
         everyone(come_back)

@@ -15,11 +15,19 @@ class Scene:
 
     def __init__(self, ann: "Phone", ben: "Phone", circle: str, key: str) -> None:
         self.ann, self.ben, self.circle, self.key = ann, ben, circle, key
+        self.first_inserts: dict[str, dict] = {}
 
     def write(self, phone: "Phone", change: str, table: str, aud: str = "store", **row: object) -> str:
         token = phone.token()
         label = {} if change == "delete" else {"label": token}
-        return phone.commit("scene", token, [(change, table, aud, {"id": self.key, **label, **row})])["write"]
+        row = {"id": self.key, **label, **row}
+        if change == "insert" and row["id"] == self.key:
+            self.first_inserts.setdefault(table, row)
+        return phone.commit("scene", token, [(change, table, aud, row)])["write"]
+
+    def type_in_again(self, phone: "Phone", table: str) -> None:
+        """Only a row that is just as it was counts as the same, and so can get its children back."""
+        self.write(phone, "insert", table, **self.first_inserts[table])
 
     def sync(self) -> None:
         for phone in (self.ann, self.ben, self.ann):
@@ -52,7 +60,7 @@ class Scene:
 @SCENES.append
 def what_an_undo_passed_over_is_forgotten_during_the_call(scene: Scene) -> None:
     delete = scene.delete_a_patient("visit", "trolley")
-    scene.write(scene.ann, "insert", "patient")
+    scene.type_in_again(scene.ann, "patient")
     scene.write(scene.ann, "delete", "trolley")
     scene.sync()
     undo = scene.ben.order("undo", "undo", delete, meanwhile=lambda: scene.await_forgetting(scene.ben, delete))
@@ -82,10 +90,13 @@ def a_restore_passes_over_a_parent_whose_insert_loses(scene: Scene) -> None:
     other = scene.key + "other"
     delete = scene.delete_a_patient("visit", "note")
     scene.write(scene.ann, "insert", "patient", id=other)
-    scene.write(scene.ann, "insert", "visit", patient=other)
+    scene.type_in_again(scene.ann, "patient")
+    scene.type_in_again(scene.ann, "visit")
+    scene.write(scene.ann, "update", "visit", patient=other)
+    scene.write(scene.ann, "delete", "patient")
     scene.sync()
-    scene.write(scene.ann, "insert", "patient")
-    scene.write(scene.ben, "insert", "patient")
+    scene.type_in_again(scene.ann, "patient")
+    scene.type_in_again(scene.ben, "patient")
     scene.expect(scene.ben, scene.ben.order("restore", "conflicts", "restore", delete), "DependsOnLostWrite")
     scene.expect(scene.ben, scene.ben.order("restore", "conflicts", "restore", delete), None)
 
@@ -93,7 +104,7 @@ def a_restore_passes_over_a_parent_whose_insert_loses(scene: Scene) -> None:
 @SCENES.append
 def a_restore_passes_over_a_parent_whose_update_loses(scene: Scene) -> None:
     delete = scene.delete_a_patient("med")
-    scene.write(scene.ann, "insert", "patient")
+    scene.type_in_again(scene.ann, "patient")
     scene.sync()
     scene.write(scene.ann, "insert", "patient", id=scene.key + "other", slot=scene.key)
     scene.write(scene.ben, "update", "patient", slot=scene.key)
@@ -145,7 +156,7 @@ def a_row_is_deleted_again_between_two_undos(scene: Scene) -> None:
 def a_circles_reference_outlasts_the_retention(scene: Scene) -> None:
     delete = scene.delete_a_patient("task")
     scene.await_forgetting(scene.ann, delete)
-    scene.write(scene.ann, "insert", "patient")
+    scene.type_in_again(scene.ann, "patient")
     scene.sync()
     scene.expect(scene.ben, scene.ben.order("undo", "undo", delete), None)
 

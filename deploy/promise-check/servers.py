@@ -274,10 +274,11 @@ class Cluster(Servers):
                 self.nodes[name] = Node(run, name, [*self.inside(m), self.program, "run", self.config / name, data, *more], data)
         for node in self.of("etcd", "postgres"):
             node.start()
-        for _ in range(120):
-            if not self.operator("found").returncode or not self.operator("status").returncode:
-                break
-            time.sleep(0.5)
+        # An operator repeats `found` if PostgreSQL has failed to start.
+        deadline = time.monotonic() + 120
+        while self.operator("status").returncode and time.monotonic() < deadline:
+            self.operator("found")
+            time.sleep(2)
         for node in self.of("relay"):
             node.start()
 
