@@ -1235,8 +1235,13 @@ class Run:
 
         def see_the_restart_through(deadline: float) -> None:
             while "error" in admin.sync(5) and time.monotonic() < deadline:
-                if any(it["reason"] == "loss" for it in admin.call("restart", "--status").get("waiting", [])):
+                waiting = {it["reason"]: it for it in admin.call("restart", "--status").get("waiting", []) if it["audience"] == "store"}
+                if "loss" in waiting:
                     return give_up_writes()
+                # By then every author who returns in time has synced.
+                if "choice" in waiting and time.monotonic() > deadline - 40:
+                    self.note("restart-from", reply=admin.call("restart", "--from", waiting["choice"]["device"]))
+                    return
                 time.sleep(0.5)
 
         if refusal := admin.call("restart").get("error"):
