@@ -11,7 +11,7 @@ A model that had written none of them read the changes to existing tests and che
 | `end_to_end/restoring.rs`, the cycle of parents | An undo now brings the rows back whole, so no restore was cut off after its inserts. | Mended. A new test in `fold/large_rows.rs` stops a real restore there, edits both rows, and restores again. It passes. |
 | the simulation's `is_withheld` | One empty part ended all checks of a write's content, on the device's word. | Narrowed. The other parts must be whole, and the device must have made a move, restore, undo or dismissal before, or an unanswered commit. Still looser: it does not show that the part built on a move. |
 | `fold/histories.rs` | Every random write now claims to have seen every key pass. | Still looser. Late writes to passed keys are left to `fold/passed_keys.rs` and the simulation. |
-| `migrating/judge.rs`, `is_spelled_alike` | The judge is stricter than before, but lets a late reference land on a key's new row once a migration has converted the value. That copies the product's limit. | Still an excuse. Whether an expected failure covers it was not checked. |
+| `migrating/judge.rs`, `is_spelled_alike` | The judge is stricter than before, but lets a late reference land on a key's new row once a migration has converted the value. That copies the product's limit. | eb6525af deleted it. |
 | `regressions/backups.rs` and `copies.rs` | Two scenes now require `applied` where they required `unknown`, which is stricter. They no longer reach a migration that is given up. | No scene replaces that. |
 | `check/key_holders.rs`, paper keys | `WouldDestroy` is accepted if the others have only paper keys. | Left. The guide now has that rule, and the checker's condition is the same. |
 | the page file's `storage.rs` | Both limits leave out 4,032 bytes a commit. | Left. That is exactly the new parity, in a block that was written before, and [its cost is recorded](bugs/K25-damage-to-a-folder.md). All else has the old limit. |
@@ -36,23 +36,34 @@ A model that had written none of them read the changes to existing tests and che
 | `fold/counters.rs`, `rowids.rs`, `deleted_rows.rs`, `undeleting.rs`, `triggered_searches.rs` | They follow changed rules with exact values, or have more cases. |
 | `elections_test.go` | One setup statement overrides the new read-only start. The waits and assertions are the same. |
 | `check_restarts.py` | It requires the outcome of a plain restart. |
-| `deploy/trial/devices/record.py` | Only a comment changed. It still damages none of the last 18 blocks. |
+| `deploy/trial/devices/record.py` | Only a comment changed. Half of its damage now goes to the last 18 blocks. |
 | golden vectors, the relay's sessions and trimming, the lab, the fuzzer | They follow new messages and fields. |
 
 The deleted scripts of `open-bugs/` were not run again.
 
-## The promise check at a386bceb
+## After a386bceb
 
-Its model does not know [the rule for passed keys](passed-keys.md). Four runs with `--strict` on an embedded relay gave these counts. None ran on the cluster.
+### Looser
 
-| run | promises held | broken |
+| where | how | outcome |
 | --- | --- | --- |
-| `1 --scenes` | 53 | 0 |
-| `9701 40 --behind`, with a plain `restart` | 74 | 16 |
-| `9801 90` | 68 | 20 |
-| `9802 90 --storm` | 72 | 17 |
+| eb6525af, `migrating/judge.rs` | It deletes the excuse `is_spelled_alike`, which is stricter. But it let a converted reference lose as `SchemaChanged` if its key's row had ever been deleted, even in its author's sight. | Narrowed to a delete that her device had not read. |
+| 9569b553, `check/passed_keys.rs` | It still expects exact rows. But it copies the fold's way of finding the row that a part means, with its limit for a circle's reference to the store. | Left. [The promise check](promise-check-of-passed-keys.md) now judges that from what the author saw. |
 
-The first wrong verdict of two runs is a `ParentMissing` that the model lacks, which fits that rule. The failures were not traced, so a real bug may be among them.
+### As strict, or stricter
 
-P81 held in the run with a plain `restart`. In the earlier record that broke it, the store stayed stopped for 220 s. The sleeping device's last sync came in that time,
-so its one write was still pending. Why the store waited is not known, since the record has no `restart --status`.
+| where | why |
+| --- | --- |
+| eb6525af, `check/passed_keys.rs` | A key now passes after the retention too. One outcome is expected, as before. |
+| 16762538, three tests of undos | They expected a bug. Their assertions are the same, and one now also requires that the undo gives nothing to the replacement. That takes the place of the expected failure that left `unfixed_rows.rs`. |
+| `attacks/failed_circles.rs`, `fold/passed_keys.rs`, `pages/decay.rs`, `test_dbapi_migrations.py` | Expected failures became plain tests, with the same or more assertions. |
+| 84eee116, `check/key_holders.rs` | It accepts `WouldDestroy` in one more case, which is exactly the guide's new rule: the custodian's paper key is older than the retention. |
+| `snapshot_attacks.rs`, the relay's `wire.rs` | Shared setup moved into functions. |
+
+## The reviewer's own changes
+
+Nobody else has read these.
+
+- Five excuses of the simulation are narrower. One was too narrow: it let only a write that its app had made strict lack a cascade's deletes, and seeds 451 and 913 failed. A write that sends a delete action is strict too.
+  Now any rejected write may lack the delete of a kept delete's descendant, but never one that a statement made.
+- The promise check's model, three of its scenes and its recorder changed, [as its own entry says](promise-check-of-passed-keys.md).
