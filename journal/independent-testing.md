@@ -31,7 +31,7 @@ Two more were then mended as that reader proposed. These are still looser than a
 | its `is_masked` excuses any assignment that changes nothing | Require that the assignment matters without the migration. |
 | the promise check's `record.py` always passes `--destroy` | Try a plain `restart` first. |
 
-[A patch](narrower-excuses.patch) narrows the simulation's three named excuses. Its thousand seeds were run only at 2fba23e5. The tests that changed after ddc8706e have had no second reader.
+The simulation's three named excuses are now narrower, and the tests that changed after ddc8706e have had [a second reader](review-of-changed-tests.md).
 
 The full-disk test was wrong: it took for granted that the disk fills at a copy's record, and not at its closing mark. It now tries 40 sizes of ballast.
 A fifth reader checked that, and had the case of a bare import added.

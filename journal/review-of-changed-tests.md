@@ -49,6 +49,7 @@ The deleted scripts of `open-bugs/` were not run again.
 | --- | --- | --- |
 | eb6525af, `migrating/judge.rs` | It deletes the excuse `is_spelled_alike`, which is stricter. But it let a converted reference lose as `SchemaChanged` if its key's row had ever been deleted, even in its author's sight. | Narrowed to a delete that her device had not read. |
 | 9569b553, `check/passed_keys.rs` | It still expects exact rows. But it copies the fold's way of finding the row that a part means, with its limit for a circle's reference to the store. | Left. [The promise check](promise-check-of-passed-keys.md) now judges that from what the author saw. |
+| 5c482fe3, `check/passed_keys.rs` | It knows a row that a migration deleted only if that was its key's first, which copies the fold's limit. It counts the children that a handover's author saw, and does not compare their keys. | Left. The first hides checks-3, which the promise check does show. |
 
 ### As strict, or stricter
 
@@ -58,6 +59,8 @@ The deleted scripts of `open-bugs/` were not run again.
 | 16762538, three tests of undos | They expected a bug. Their assertions are the same, and one now also requires that the undo gives nothing to the replacement. That takes the place of the expected failure that left `unfixed_rows.rs`. |
 | `attacks/failed_circles.rs`, `fold/passed_keys.rs`, `pages/decay.rs`, `test_dbapi_migrations.py` | Expected failures became plain tests, with the same or more assertions. |
 | 84eee116, `check/key_holders.rs` | It accepts `WouldDestroy` in one more case, which is exactly the guide's new rule: the custodian's paper key is older than the retention. |
+| 5c482fe3, `check/expected.rs` and `outbox.rs` | An edit that misses a replaced row must now lose. A kept delete is overlooked only beside the insert of the same key, where an update was made. |
+| 29c7ceba, `fold/undeleting.rs` | Only the statement that puts the parent back changed. |
 | `snapshot_attacks.rs`, the relay's `wire.rs` | Shared setup moved into functions. |
 
 ## The reviewer's own changes
