@@ -196,26 +196,30 @@ class Connection:
             self.commit()
 
     @property
-    def autocommit(self) -> bool:
-        """As in `sqlite3`, setting it to True commits."""
-        return self._autocommits
+    def autocommit(self) -> int:
+        """As in `sqlite3`, it is True, False or `LEGACY_TRANSACTION_CONTROL`, and setting it to True commits."""
+        return self._autocommits or (False if self._always_begins else LEGACY_TRANSACTION_CONTROL)
 
     @autocommit.setter
     def autocommit(self, mode: int) -> None:
         _require_a_mode(mode)
-        self.isolation_level = None if mode == 1 else ""
+        self._set_autocommits(mode == 1)
         self._always_begins = not mode
 
     @property
     def isolation_level(self) -> str | None:
-        """As in `sqlite3`, None means `autocommit`, and setting it to that commits."""
-        return None if self.autocommit else ""
+        """As in `sqlite3`, None commits and means `autocommit`, unless that is False."""
+        return None if self._autocommits else ""
 
     @isolation_level.setter
     def isolation_level(self, level: str | None) -> None:
-        if level is None:
+        if not self._always_begins:
+            self._set_autocommits(level is None)
+
+    def _set_autocommits(self, autocommits: bool) -> None:
+        if autocommits:
             self.commit()
-        self._autocommits = level is None
+        self._autocommits = autocommits
 
     @property
     def in_transaction(self) -> bool:
@@ -284,10 +288,13 @@ class Connection:
         """Forgets the transaction, and returns its open write and its migration."""
         ended, self._transaction, self._migration = (self._transaction, self._migration), None, None
         if self._has_begun:
-            self._lone_reads = LoneReads()
+            self._forget_lone_reads()
         self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
         self._steps, self._steps_before, self._savepoints = [], 0, []
         return ended
+
+    def _forget_lone_reads(self) -> None:
+        self._lone_reads = LoneReads()
 
     def _require_no_failure(self) -> None:
         if self._has_failed:
@@ -364,7 +371,7 @@ class Connection:
             self._send_additions()
         if statement.is_bookkeeping and not is_read:
             self._become_migration()
-        is_alone = not self._has_begun and (is_read or self.autocommit)
+        is_alone = not self._has_begun and (is_read or self._autocommits)
         if self._migration is not None:
             done = self._run_in_migration(self._migration, statement, values)
         elif is_read and is_alone:
@@ -458,7 +465,7 @@ class Connection:
         if self._savepoints:
             raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
         self._become_migration().change_schema(statement)
-        if self.autocommit and not self._has_begun:
+        if self._autocommits and not self._has_begun:
             self.commit()
 
     def _creates_what_exists(self, statement: Statement) -> bool:
@@ -514,7 +521,7 @@ class Connection:
     def _send(self, migration: Migration) -> None:
         self._schema_seen = None
         if not migration.only_adds:
-            self._lone_reads = LoneReads()
+            self._forget_lone_reads()
         self.last_write = migration.send(self._migration_timeout)
         # A pool's other connections serve the same program, which knows of its own migration.
         for other in list(_connections):
@@ -619,7 +626,7 @@ class Cursor:
         """Commits, and runs each statement. As in `sqlite3`, only the script's own BEGIN leaves any to roll back."""
         connection = self.connection
         script = [statements.read(sql) for sql in statements.split(script)]
-        if connection._always_begins and not connection.autocommit:
+        if connection._always_begins and not connection._autocommits:
             for statement in script:
                 self._execute(statement, ())
             return self

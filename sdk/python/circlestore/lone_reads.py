@@ -1,15 +1,20 @@
 """The queries that a connection has made since its last transaction, on which a migration may rest."""
 
 import marshal
-from collections.abc import Callable, Iterator, Sequence
+import re
+from collections.abc import Callable, Sequence
 from typing import Any
 
+from . import statements
 from .generated.circlestore_uniffi import CirclestoreError
+from .values import AS_TUPLES
 
 Rows = list[tuple[Any, ...]]
 
 _MOST_QUERIES = 256
 _MOST_ANSWERS_OF_EACH = 256
+# What gives another answer with the same rows.
+_VARIES = re.compile(r"'now'|\bcurrent_(time|date)|\b(random|randomblob|uuid7)\s*\(|\b(date|time|datetime|julianday|unixepoch)\s*\(\s*\)", re.IGNORECASE)
 
 
 def answer_of(rows: Rows) -> int | None:
@@ -19,17 +24,16 @@ def answer_of(rows: Rows) -> int | None:
 
 
 class LoneReads:
-    rows: Any = None
-    """A hash of their tables, from the start of the first migration after them."""
-    stale: set[str]
-    """Those that had another answer by then."""
+    """Each query stands first as its answers, and from the start of a migration as a hash of its tables."""
 
     def __init__(self) -> None:
-        self.stale = set()
         self._answers: dict[str, dict[str, tuple[Sequence[Any], int | None]]] = {}
+        self._hashes: list[tuple[list[str], Any]] = []
+        self._has_changed = False
 
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._answers)
+    @property
+    def names(self) -> list[str]:
+        return [name for names, _ in self._hashes for name in names]
 
     def add(self, sql: str, values: Sequence[Any], rows: Rows) -> None:
         answers = self._answers[sql] = self._answers.pop(sql, {})
@@ -38,16 +42,24 @@ class LoneReads:
             del answers[next(iter(answers))]
         if len(self._answers) > _MOST_QUERIES:
             del self._answers[next(iter(self._answers))]
-        self.rows = None
-        self.stale.discard(sql)
 
-    def settle(self, rows: Any, query: Callable[[str, Sequence[Any]], Rows]) -> None:
-        """Lets `rows`, a hash of their tables that has just been taken, stand for their answers from now on."""
-        self.rows = self.rows or rows
-        for sql, answers in self._answers.items():
-            try:
-                if any(answer_of(query(sql, values)) != answer for values, answer in answers.values()):
-                    self.stale.add(sql)
-            except CirclestoreError:
-                self.stale.add(sql)
-            answers.clear()
+    def settle(self, hash_rows: Callable[[list[str]], Any], sql: Any) -> None:
+        """Hashes the queries' tables, and then checks that the answers are still those that the app got."""
+        asked, self._answers = self._answers, {}
+        names = statements.names_in(asked)
+        rows, no_tables = hash_rows(names), sql.rows_read([])
+        if names:
+            self._hashes.append((names, rows))
+        for query, answers in asked.items():
+            if not _VARIES.search(query) and any(_answers_otherwise(sql, query, *it) for it in answers.values()):
+                self._has_changed |= sql.rows_read(statements.names_in([query])) != no_tables
+
+    def are_stale(self, sql: Any) -> bool:
+        return self._has_changed or any(sql.rows_read(names) != rows for names, rows in self._hashes)
+
+
+def _answers_otherwise(sql: Any, query: str, values: Sequence[Any], answer: int | None) -> bool:
+    try:
+        return answer_of(sql.query(query, values, AS_TUPLES)[1]) != answer
+    except CirclestoreError:
+        return True

@@ -5,7 +5,7 @@ have been applied, and which is never committed.
 """
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import timedelta
@@ -85,10 +85,7 @@ class Migration:
         self._device = device
         self._idle_timeout = idle_timeout
         self._rehearsal: Any = None
-        # The names in the queries that came before the transaction, and the rows that they had when it began.
-        self._names_read_before: list[str] = []
-        self._rows_at_start: Any = None
-        self._stale_names: set[str] = set()
+        self._earlier_reads = LoneReads()
 
     @property
     def only_adds(self) -> bool:
@@ -115,10 +112,8 @@ class Migration:
             elif not renumbered.isdisjoint(statements.names(step.statement.sql)):
                 raise _keys_were_seen()
             self.steps.append(step)
-        self._names_read_before = _names_in(earlier_reads)
-        rows_at_start = transaction.roll_back_to_rows if transaction else self._device._sql.rows_read
-        earlier_reads.settle(rows_at_start(self._names_read_before), self._query_device)
-        self._rows_at_start, self._stale_names = earlier_reads.rows, set(_names_in(earlier_reads.stale))
+        earlier_reads.settle(transaction.roll_back_to_rows if transaction else self._device._sql.rows_read, self._device._sql)
+        self._earlier_reads = earlier_reads
 
     def change_schema(self, statement: Statement) -> None:
         """It is not tried yet, since the schema may be invalid in the middle of a rebuild."""
@@ -215,12 +210,12 @@ class Migration:
     def _require_fresh_reads(self) -> Any:
         """The app may have computed its changes from rows that have changed since. Returns those that it rests on."""
         telling = self.steps[: self._end_of_telling_reads()]
-        at_stake = self._earlier_names_at_stake()
-        earlier = self._names_read_before if at_stake else []
+        earlier = self._earlier_reads if self._may_erase_on_a_querys_word() else LoneReads()
         # This comes first, so that no write can arrive unnoticed after the comparisons.
-        read = self._device._sql.rows_read(earlier + _names_in(it.statement.sql for it in telling))
-        if at_stake & self._stale_names or earlier and self._device._sql.rows_read(earlier) != self._rows_at_start:
+        read = self._device._sql.rows_read(earlier.names + statements.names_in(it.statement.sql for it in telling))
+        if earlier.are_stale(self._device._sql):
             raise _read_is_stale()
+        changes = [it for it in self.steps if it.change and not it.statement.is_bookkeeping]
         with self._begun_again() as again:
             alike: set[str | None] = set()
             for step in telling:
@@ -228,7 +223,8 @@ class Migration:
                     raise CirclestoreError.Busy("another write has taken a key that this migration made; run it again")
                 repeated = again._repeat(step)
                 if step.statement.kind is not Kind.READ:
-                    alike = again._tables_of_a_whole_copy(repeated)
+                    # A later change of rows might store the count.
+                    alike = again._tables_of_a_whole_copy(repeated) if changes and step is changes[-1] else set()
                 if step.is_contradicted_by(repeated) and statements.counted(step.statement) not in alike:
                     raise _read_is_stale()
         return read
@@ -243,14 +239,12 @@ class Migration:
             return set()
         return {source, step.statement.table}
 
-    def _earlier_names_at_stake(self) -> set[str]:
-        """Those whose rows it may erase on the strength of a query from before the transaction."""
+    def _may_erase_on_a_querys_word(self) -> bool:
+        """Whether it drops rows or values, or alters the schema and also writes values of the app's own."""
         changes = [it for it in self.steps if it.change and not it.statement.is_bookkeeping]
         takes = [it.statement for it in self.steps if it.statement.kind is Kind.SCHEMA and not it.statement.only_adds]
-        if takes and any(it.values or not it.statement.fills for it in changes):
-            return set(self._names_read_before)
-        copied = {statements.source(it.statement) for it in changes if it.statement.copies}
-        return {it.drops_from for it in takes if it.drops_from and it.drops_from not in copied} & {*self._names_read_before}
+        writes_values = any(it.values or not it.statement.fills for it in changes)
+        return any(writes_values or it.drops_values for it in takes)
 
     def _require_same_delete_actions(self) -> None:
         """Compares each run of changes, made one by one, with the migration up to there."""
@@ -282,10 +276,6 @@ class Migration:
     def _query(self, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
         self.rehearse()
         return _query(self._rehearsal, sql, values)
-
-    def _query_device(self, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
-        rows: list[tuple[Any, ...]] = self._device._sql.query(sql, values, AS_TUPLES)[1]
-        return rows
 
     @contextmanager
     def _begun_again(self) -> Iterator["Migration"]:
@@ -324,10 +314,6 @@ class Migration:
 def _query(transaction: Any, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:
     rows: list[tuple[Any, ...]] = transaction.execute(sql, values, AS_TUPLES)[1]
     return rows
-
-
-def _names_in(texts: Iterable[str]) -> list[str]:
-    return list({name for sql in set(texts) for name in statements.names(sql)})
 
 
 def _spelt(step: Step, transaction: Any) -> Step:

@@ -95,6 +95,8 @@ class CirclestoreDialect(SQLiteDialect):
     def do_rollback(self, dbapi_connection: Any) -> None:
         dbapi_connection._abandon_revision()
         dbapi_connection.rollback()
+        # The pool will lend it to someone who has not seen their answers.
+        dbapi_connection._forget_lone_reads()
 
     def get_isolation_level_values(self, dbapi_connection):
         return ["SERIALIZABLE", "AUTOCOMMIT"]
@@ -103,10 +105,10 @@ class CirclestoreDialect(SQLiteDialect):
         return "SERIALIZABLE"
 
     def set_isolation_level(self, dbapi_connection, level):
-        dbapi_connection.isolation_level = None if level == "AUTOCOMMIT" else ""
+        dbapi_connection._set_autocommits(level == "AUTOCOMMIT")
 
     def detect_autocommit_setting(self, dbapi_connection):
-        return dbapi_connection.autocommit
+        return dbapi_connection._autocommits
 
     def get_schema_names(self, connection, **options):
         return ["main"]

@@ -4,7 +4,7 @@ import enum
 import functools
 import re
 import string
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from sqlite3 import complete_statement
 from typing import NamedTuple
 
@@ -63,8 +63,8 @@ class Statement(NamedTuple):
     unless_exists: bool = False
     only_adds: bool = False
     """Whether it changes the schema, but neither copies nor alters anything that is there."""
-    drops_from: str | None = None
-    """The table that it drops, or drops a column of, in capitals."""
+    drops_values: bool = False
+    """Whether it drops a table or a column."""
     added: str | None = None
     """The table or the column that it adds, in capitals."""
     copies: bool = False
@@ -97,8 +97,8 @@ def read(sql: str) -> Statement:
         case ["ALTER", "TABLE", to, "ADD", first, *rest] | ["ALTER", "TABLE", _, ".", to, "ADD", first, *rest]:
             added = unquoted(rest[0] if first == "COLUMN" and rest else first)
             return Statement(Kind.SCHEMA, sql, creates=("COLUMN", f"{unquoted(to)}.{added}"), only_adds=True, added=added)
-        case ["DROP", "TABLE", *_, name] | ["ALTER", "TABLE", name, "DROP", *_] | ["ALTER", "TABLE", _, ".", name, "DROP", *_]:
-            return Statement(Kind.SCHEMA, sql, drops_from=unquoted(name))
+        case ["DROP", "TABLE", *_] | ["ALTER", "TABLE", _, "DROP", *_] | ["ALTER", "TABLE", _, ".", _, "DROP", *_]:
+            return Statement(Kind.SCHEMA, sql, drops_values=True)
         case ["ALTER" | "DROP", *_]:
             return Statement(Kind.SCHEMA, sql)
         case ["BEGIN", "IMMEDIATE" | "EXCLUSIVE", *_]:
@@ -148,10 +148,14 @@ def names(sql: str) -> set[str]:
     return {in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
 
 
+def names_in(texts: Iterable[str]) -> list[str]:
+    return list({name for sql in set(texts) for name in names(sql)})
+
+
 def source(statement: Statement) -> str | None:
     """The table that it selects from, in capitals, if it names one and ends there."""
     match _words(statement):
-        case [*_, "FROM", name] as words if words.count("SELECT") == 1:
+        case [*_, before, "FROM", name] as words if words.count("SELECT") == 1 and before != "DISTINCT":
             return unquoted(name)
     return None
 

@@ -202,6 +202,16 @@ class DbApi(RelayCase):
         connection.close()
         self.assertEqual(self.connect().execute("SELECT count(*) FROM item").fetchone(), (2,))
 
+    def test_a_mode_outlasts_being_saved_and_set_again(self):
+        for mode in dbapi.LEGACY_TRANSACTION_CONTROL, False:
+            connection = self.connect(autocommit=mode)
+            saved, connection.autocommit = connection.autocommit, True
+            connection.autocommit = saved
+            connection.execute("SELECT * FROM item")
+            self.assertEqual(connection.in_transaction, mode is False)
+        connection.isolation_level = None
+        self.assertTrue(connection.in_transaction)
+
     def test_turning_autocommit_on_commits(self):
         connection = self.connect()
         connection.execute(ADD, ["gloves", 1])

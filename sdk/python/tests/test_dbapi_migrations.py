@@ -190,6 +190,25 @@ class Migrations(RelayCase):
         self.assert_refused("Busy", self.commit, "DROP TABLE named")
         self.commit("DROP TABLE named")
 
+    def test_an_earlier_query_guards_a_drop_through_additions_views_and_rebuilds(self):
+        self.commit("CREATE VIEW heavy AS SELECT id FROM dose WHERE grams > 2")
+        for grams, drop in enumerate((["DROP VIEW heavy", "ALTER TABLE dose DROP grams"], ["DROP VIEW heavy", *REBUILD]), 3):
+            self.commit("SELECT * FROM heavy", f"ALTER TABLE named ADD extra{grams}", "SELECT * FROM named")
+            self.bo_writes(f"UPDATE dose SET grams = {grams}")
+            self.ada.device.sync()
+            self.assert_refused("Busy", self.commit, *drop)
+
+    def test_a_query_that_varies_by_itself_keeps_no_drop_back(self):
+        self.commit("SELECT random(), id FROM dose", "SELECT strftime('%f')", "ALTER TABLE dose DROP label")
+        self.assertEqual(self.bo_reads("SELECT * FROM dose"), [[1, 2]])
+
+    def test_a_count_of_a_whole_copy_must_hold_if_it_may_be_stored(self):
+        copy = "BEGIN", "CREATE TABLE new (id INTEGER PRIMARY KEY)", "INSERT INTO new SELECT id FROM dose"
+        self.bo_writes("INSERT INTO dose VALUES (2, 5, 'night')")
+        self.assert_refused("Busy", self.commit, *copy, "SELECT count(*) FROM new", "INSERT INTO named VALUES (1)")
+        self.commit(*copy[:2], copy[2] + " WHERE label IS DISTINCT FROM 'night'", "SELECT count(*) FROM new", "DROP TABLE named")
+        self.assertEqual(self.bo_reads("SELECT id FROM new"), [[1]])
+
     def test_a_read_outlasts_its_savepoint(self):
         self.bo_writes("UPDATE dose SET grams = 3")
         read = "BEGIN", "SAVEPOINT a", "SELECT grams FROM dose", "ROLLBACK TO a", "RELEASE a"
