@@ -12,6 +12,6 @@ Status: open. No fix is possible. It is also K4, L3 and L5.
 
 A plain copy of a folder of version 6 could be told by its files being younger than its last record. But so is every such folder that was moved or unpacked for the upgrade, which started unattended at 81ace2fc. That was not built.
 
-**Test.** `a_relay_on_a_snapshot_of_its_disk_serves_no_member_whose_removal_it_has_lost`, an expected failure in `attacks/resuming/gaps.rs`.
+**Test.** `a_relay_on_a_snapshot_of_its_disk_serves_no_member_whose_removal_it_has_lost`, an expected failure in `attacks/resuming/gaps.rs`. `open-bugs/known/known-5-…` shows the copy of a version 6 folder.
 
 **Cost.** None.
