@@ -121,6 +121,9 @@ pub struct AfterLoss {
     pub stands_for: Option<Vec<MissingWrites>>,
     /// Whether a delete that finds no row is kept as a conflict, since that row's insert may yet come back.
     pub keeps_missed_deletes: bool,
+    /// The files of its author's that it names, and that an earlier write has named too. If it loses, nobody claims them
+    /// for its audience after a restore. The fold does not read this.
+    pub copied_files: Vec<circlestore_protocol::file::FileId>,
 }
 
 /// The writes by one author that a device has read, and that an audience lacks.

@@ -464,10 +464,9 @@ fn a_circle_loses_a_file_whose_only_row_has_moved_away() {
     assert!(fetched.is_err(), "the circle still has the file");
 }
 
-/// See `journal/bugs/manual-10-a-row-comes-back-without-its-file.md`.
-#[test]
-#[should_panic(expected = "the restore has shared the file")]
-fn a_restore_shares_no_file_with_an_audience_in_which_its_uploaders_copy_had_lost() {
+/// After the backup, Ben names a photo in his circle, and copies it into the store. Returns whether Ada, who is not in
+/// that circle, can fetch it after a restore.
+fn is_a_copied_file_shared(copy_loses: bool, ada_knows_its_writer: bool) -> bool {
     let site = Site::new();
     let mut relay = site.relay();
     let ada = site.store(&relay.url, WOUNDS);
@@ -478,14 +477,34 @@ fn a_restore_shares_no_file_with_an_audience_in_which_its_uploaders_copy_had_los
     transfer("backup", &site, &relay);
     record(&ben, &team, &file);
     ben.sync();
-    record(&ada, "store", "first");
+    if copy_loses {
+        record(&ada, "store", "first");
+    }
     let copy = record(&ben, "store", &file);
     sync_in_turn(&[&ada, &ben, &ada]);
-    assert!(ben.outcome(&copy).starts_with("lost"));
-    assert_fails(&ada, &file, "NotAMember");
+    assert_eq!(ben.outcome(&copy).starts_with("lost"), copy_loses);
+    if copy_loses {
+        assert_fails(&ada, &file, "NotAMember");
+    }
+    if !ada_knows_its_writer {
+        forget_writers(&ada);
+    }
 
     restore_and_restart(&site, &mut relay, &ada);
     ada.sync();
-    let fetched = get(&ada, &file, &[]);
-    assert!(fetched.is_err(), "the restore has shared the file");
+    get(&ada, &file, &[]).is_ok()
+}
+
+#[test]
+fn a_restore_shares_no_file_with_an_audience_in_which_its_uploaders_copy_had_lost() {
+    assert!(!is_a_copied_file_shared(true, true));
+    assert!(is_a_copied_file_shared(false, true));
+}
+
+/// See `journal/bugs/manual-10-a-row-comes-back-without-its-file.md`.
+#[test]
+#[should_panic(expected = "the restore has shared the file")]
+fn a_restore_shares_no_file_of_a_lost_copy_that_its_source_has_from_a_checkpoint() {
+    let is_shared = is_a_copied_file_shared(true, false);
+    assert!(!is_shared, "the restore has shared the file");
 }

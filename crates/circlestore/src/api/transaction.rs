@@ -278,6 +278,7 @@ pub(crate) fn queue_draft(
 ) -> Result<()> {
     outbox::name_dependencies(database, &mut draft)?;
     database.rows().note_losses_seen(&mut draft)?;
+    file_store::mentions::name_copied_files(database, &mut draft)?;
     check_audiences(database, &draft)?;
     rebase::push_write(database, device, id, draft)
 }

@@ -7,19 +7,19 @@
 //! A lost write's content is listed among its audience's conflicts. If it is the first to name a file, the claim
 //! **survives the loss**, or relays would delete that file before someone makes the write again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, Intent, WriteId,
     codec::decode,
     file::{Claim, FileReference},
 };
-use circlestore_rows::Draft;
+use circlestore_rows::{Draft, WritePurpose};
 
 use super::{
     Slot, cache,
     checks::{self, HAS_OWN_CLAIMS, SOON},
-    find_or_add, is, naming_rows, note_news, slots,
+    find, find_or_add, is, naming_rows, note_news, slots,
 };
 use crate::{
     FileError, ItemState, Result,
@@ -43,6 +43,29 @@ pub(in crate::storage) fn note_write(
             let survives_loss = !task.copies_rows() && is_unnamed_before(database, slot, seq)?;
             add(database, (seq, slot), *audience, survives_loss)?;
         }
+    }
+    Ok(())
+}
+
+/// Has each part of a write that is about to be queued say which of this user's files are not new. Its readers may be
+/// in none of the audiences that have them, and could not tell.
+pub(crate) fn name_copied_files(database: &Database, draft: &mut Draft) -> Result<()> {
+    for part in draft.parts.values_mut() {
+        let named = BTreeSet::from_iter(naming_rows::references_written(part).map(|it| it.id()));
+        if named.is_empty()
+            || part.terms.purpose != WritePurpose::Edit
+            || !(database.rows().rules_at(database.rows_position()?)?).parts_tell_of_lost_writes
+        {
+            continue;
+        }
+        let (user, mut copied) = (database.progress().user, Vec::new());
+        for file in named.into_iter().filter(|it| Some(it.uploader) == user) {
+            let slot = find(database, file)?;
+            if !slot.map_or(Ok(false), |it| is_unnamed_before(database, it, i64::MAX))? {
+                copied.push(file);
+            }
+        }
+        part.terms.additions.after_loss.copied_files = copied;
     }
     Ok(())
 }

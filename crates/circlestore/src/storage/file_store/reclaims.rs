@@ -25,20 +25,38 @@ const WRITERS_KEPT: i64 = 100_000;
 const QUICK_TRIES: i64 = 16;
 const MOST_TRIES: i64 = QUICK_TRIES + 14;
 
-/// Who wrote a reference and where in the log, and whether that write was a move, a restore or an undo.
-type Writing = ((UserId, Position), bool);
+/// Who wrote a reference and where in the log, and what that write did with the file.
+type Writing = ((UserId, Position), Naming);
 
-/// Notes the references in a part that is being folded.
+#[derive(Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+enum Naming {
+    /// Its uploader did not say that another write had named it. The claim of a first write survives that write's loss.
+    MayBeFirst,
+    /// Another write had named it, and this one has applied.
+    Copy,
+    /// Another write had named it, and this one has lost, so it shares nothing.
+    LostCopy,
+}
+
+/// Notes the references in a part that has been folded.
 pub(crate) fn note_writer(
     database: &Database,
     (audience, part): (Audience, &OpenedPart),
+    has_lost: bool,
     writer: impl Fn() -> Option<(UserId, Position)>,
 ) -> Result<()> {
     let copies_rows = part.terms.purpose != WritePurpose::Edit;
+    let copied = BTreeSet::from_iter(&part.terms.additions.after_loss.copied_files);
     naming_rows::references_written(part).try_for_each(|file| {
-        let Some(writer) = writer() else { return Ok(()) };
+        let (Some(writer), file) = (writer(), file.id()) else { return Ok(()) };
+        let is_a_copy = copies_rows || writer.0 != file.uploader || copied.contains(&file);
+        let naming = match (is_a_copy, has_lost) {
+            (false, _) => Naming::MayBeFirst,
+            (true, false) => Naming::Copy,
+            (true, true) => Naming::LostCopy,
+        };
         let sql = "INSERT INTO circlestore__file_writers VALUES (NULL, ?, ?, ?)";
-        database.run(sql, (audience.to_string(), encode(&file.id()), encode(&(writer, copies_rows))))?;
+        database.run(sql, (audience.to_string(), encode(&file), encode(&(writer, naming))))?;
         let sql = "DELETE FROM circlestore__file_writers WHERE id <= (SELECT max(id) FROM circlestore__file_writers) - ?";
         database.run(sql, [WRITERS_KEPT]).map(drop)
     })
@@ -95,13 +113,16 @@ pub(crate) fn begin(database: &Database, resumed: Resumed) -> Result<()> {
         database.select(sql, [audience.to_string()], |row| row.try_into())?;
     let (mut written, mut copied) = (BTreeSet::new(), BTreeSet::new());
     for (file, writer, is_first) in seen {
-        let (file, ((user, position), copies_rows)): (FileId, Writing) =
+        let (file, ((user, position), naming)): (FileId, Writing) =
             (decode(&file)?, decode(&writer)?);
         written.insert((file, position));
-        let is_copy = copies_rows || !is_first || user != file.uploader;
-        if is_copy && position <= cut {
+        if naming == Naming::LostCopy {
+            continue;
+        }
+        let is_a_copy = naming == Naming::Copy || !is_first;
+        if is_a_copy && position <= cut {
             copied.insert(file);
-        } else if !is_copy && (is_source || position > cut) {
+        } else if is_first && user == file.uploader && (is_source || position > cut) {
             add(file, Ground::FirstWrite)?;
         }
     }
@@ -135,18 +156,18 @@ pub(crate) fn due(database: &Database, by: i64, most: usize) -> Result<Vec<Check
         Ok((row.get(0)?, parsed(row, 1)?, row.get(2)?))
     })?;
     let check = |(slot, audience, file): (_, Audience, Vec<u8>)| {
-        let sql = "SELECT writer FROM circlestore__file_writers WHERE audience = ? AND file = ? ORDER BY id LIMIT ?";
+        let sql = "SELECT writer FROM circlestore__file_writers WHERE audience = ? AND file = ? ORDER BY id";
         let id = decode(&file)?;
         let writings: Vec<Writing> = match slot == Ground::Writers.id(id, audience) {
-            true => {
-                database.decode_all(sql, (audience.to_string(), &file, NAMED_WRITERS as i64))?
-            }
+            true => database.decode_all(sql, (audience.to_string(), &file))?,
             false => Vec::new(),
         };
+        let sharing = writings.into_iter().filter(|it| it.1 != Naming::LostCopy);
+        let writers = sharing.map(|it| it.0).take(NAMED_WRITERS).collect();
         let request = FileCheck {
             file: id,
             claims: vec![audience],
-            purpose: CheckPurpose::Reclaim(writings.into_iter().map(|it| it.0).collect()),
+            purpose: CheckPurpose::Reclaim(writers),
         };
         Ok(Check { slot, request })
     };

@@ -98,11 +98,12 @@ pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()
     Ok(())
 }
 
-/// Notes who has written the references in a write that is being folded.
+/// Notes who has written the references in a write that has just been folded.
 pub(in crate::sync) fn note_write(
     batch: &ReceiveBatch<'_>,
     (author, position): (DeviceId, Position),
     parts: &[(Audience, PartBody)],
+    verdicts: &circlestore_rows::Verdicts,
 ) -> Result<()> {
     // A load may change only the synced rows of its copy.
     if batch.database.rows().is_staging_copy() {
@@ -116,7 +117,8 @@ pub(in crate::sync) fn note_write(
     };
     parts.iter().try_for_each(|(audience, body)| match body {
         PartBody::Changes(part) => {
-            file_store::reclaims::note_writer(batch.database, (*audience, part), writer)
+            let has_lost = matches!(verdicts.get(*audience), Some(Err(_)));
+            file_store::reclaims::note_writer(batch.database, (*audience, part), has_lost, writer)
         }
         _ => Ok(()),
     })

@@ -232,7 +232,6 @@ fn fold(
         });
     }
 
-    crate::sync::files::note_write(batch, (entry.author, position), &opened)?;
     if opened.is_empty() && own_entries::await_unseen(batch, position, entry, write)? {
         return Ok(());
     }
@@ -263,6 +262,7 @@ fn fold(
         (position, entry),
         (&write, &verdicts),
     )?;
+    crate::sync::files::note_write(batch, (entry.author, position), &opened, &verdicts)?;
     decided(batch, position, entry, &verdicts)
 }
 
