@@ -309,12 +309,14 @@ impl Expected {
 
     /// Turns the write away from the rows that have taken keys unseen by its author.
     fn misdirect(&mut self, position: u64, write: &mut Opened, writer: &mut ModelWriter) {
-        let state = self.at(position).clone();
+        let (state, spans) = (self.at(position).clone(), write.parts.len() > 1);
         for (&audience, opened) in &mut write.parts {
             let Some(part) = opened else { continue };
             let (now, sent) = ((&self.numbering, &state), (audience, &part.clone()));
             let missed = self.keys.misdirect(now, sent, &mut part.changes);
-            if missed == Missed::AReplacement && part.terms.purpose == WritePurpose::Edit
+            if missed == Missed::AReplacement
+                && part.terms.purpose == WritePurpose::Edit
+                && (!spans || audience == Audience::Store)
                 || meets_an_unseen_child(now, sent)
             {
                 *opened = None;

@@ -203,7 +203,7 @@ impl ModelKeys {
             };
             let own = match former_key(place) {
                 Some(from) => self.departure_for(place, from, position),
-                None => self.departure_of(place, &part.terms.purpose, (position, cells_of(row))),
+                None => self.departure_of(place, part, (position, cells_of(row))),
             };
             let past = self.0.entry(place.clone()).or_default();
             let last = past.departures.last();
@@ -258,10 +258,11 @@ impl ModelKeys {
     fn departure_of(
         &self,
         place: &Place,
-        purpose: &WritePurpose,
+        part: &OpenedPart,
         (now, cells): (u64, Option<Cells>),
     ) -> Option<u64> {
         let (departures, cells) = (&self.0.get(place)?.departures, cells?);
+        let purpose = &part.terms.purpose;
         let undone = match purpose {
             WritePurpose::Undo(it) => Some(it.position.0),
             WritePurpose::Restore(Some(it)) => Some(it.position.0),
@@ -279,10 +280,14 @@ impl ModelKeys {
         };
         let named = departures.iter().find(|it| Some(it.position) == undone);
         let is_a_migrations = |it: &&Departure| it.cells.is_none() && it.new_key.is_none();
-        let only = (departures.first().filter(is_a_migrations)).filter(|it| {
-            departures.len() == 1 && it.row == 0 && *purpose == WritePurpose::Restore(None)
-        });
-        Some(named.or(only).or_else(equal)?.position)
+        let is_named = |it: &&Departure| {
+            (it.passed_by).map_or(departures.len() == 1, |[by, _]| {
+                part.terms.additions.seen.contains(&by)
+            })
+        };
+        let of_a_migration = (departures.iter().filter(is_a_migrations).rfind(is_named))
+            .filter(|_| *purpose == WritePurpose::Restore(None));
+        Some(named.or(of_a_migration).or_else(equal)?.position)
     }
 
     /// Has these changes, which are in the oracle's numbers, name no row where their `part` means one that is gone.
