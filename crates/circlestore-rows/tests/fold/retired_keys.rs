@@ -739,9 +739,12 @@ fn a_late_reference_reaches_no_new_row_of_a_table_that_has_taken_its_parents_nam
             loader.load(&delta, ImportMode::Advance(from)).unwrap();
             loader.assert_agrees(&member.device, Audience::Store);
         }
-        assert_eq!(
-            member.fold(&late),
-            Some(Loss::ParentMissing),
+        let holder = member.device.read("SELECT name FROM supply WHERE id = 1");
+        assert_eq!(holder, [""; 0], "{migrations:?}");
+        // Its writer may have noticed that its parent's table has given way to another.
+        let loss = member.fold(&late);
+        assert!(
+            matches!(loss, Some(Loss::ParentMissing | Loss::SchemaChanged)),
             "{migrations:?}"
         );
         member.assert_a_newcomer_agrees();

@@ -527,8 +527,12 @@ fn a_circles_reference_that_a_delete_in_the_store_nulled_is_remembered_while_it_
         let kept = device.read("SELECT content FROM circlestore_deletions");
         assert_eq!(kept, [r#"{"id":"out","home":"w"}"#]);
     }
-    device.write("INSERT INTO ward VALUES ('w', 'East', NULL)");
-    assert_eq!(device.undo(&delete, BEN), (1, 0));
+    device.write("INSERT INTO ward VALUES ('w', 'East', 'code')");
+    assert_eq!(
+        device.undo(&delete, BEN),
+        (1, 1),
+        "its bed is gone for good"
+    );
     assert_eq!(
         device.read("SELECT home FROM chart ORDER BY id"),
         ["x", "w"]
