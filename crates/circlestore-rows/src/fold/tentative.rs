@@ -9,7 +9,7 @@ use super::{
     undo::Effect, verdict,
 };
 use crate::{
-    Loss, LossDetail, OpenedPart, Result, Verdicts,
+    Error, Loss, LossDetail, OpenedPart, Result, Verdicts,
     schema::LATEST,
     state::{reference_history::Gone, tables::Tables},
 };
@@ -93,6 +93,9 @@ impl Fold<'_> {
                     .admit(write, audience, part, false)
                     .and_then(|part| Ok((part, self.show(write.id, audience, part, &deaths)?))),
             };
+            if applied.as_ref().is_err_and(Error::is_an_unreadable_value) {
+                undo.take_off(self.tables)?;
+            }
             match verdict(applied)? {
                 Ok((part, effect)) => {
                     deaths.extend(effect.merged.deaths.iter().cloned());

@@ -15,7 +15,10 @@ use circlestore_rows::{
     Access, Draft, FoldInput, LaterWrites, Loss, Rows, ShownWrite, Tentative, Undo, Verdicts,
 };
 
-use super::{Database, Item, Task, directory::ShownRosters, late_writes, outbox, stored_undo};
+use super::{
+    Database, FORMER_ROWS_AT, Item, Sql, Task, directory::ShownRosters, late_writes, outbox,
+    stored_undo,
+};
 use crate::{AudienceState, Result};
 
 /// A place before every item of the outbox.
@@ -244,11 +247,16 @@ fn apply_again(
     let later = database.overlay.writes_after(&database.outbox, item.seq);
     let later = later.as_ref().map(|it| it as &dyn LaterWrites);
     let does_not_hold = |id| database.outbox.does_not_hold(id);
-    Ok(Some(database.rows.apply_tentative(
-        &write,
-        &does_not_hold,
-        later,
-    )?))
+    match database.rows.apply_tentative(&write, &does_not_hold, later) {
+        // The log is about to replace the damaged row, and the write is put back then.
+        Err(error)
+            if error.is_an_unreadable_value()
+                && database.get::<Position>(FORMER_ROWS_AT)?.is_some() =>
+        {
+            Ok(None)
+        }
+        applied => Ok(Some(applied?)),
+    }
 }
 
 /// Those of a write's audiences whose parts are shown. A circle that is reloading hides only its own

@@ -420,3 +420,22 @@ fn a_damaged_record_of_a_deleted_row_makes_no_undo_lose() {
     assert_ne!(column(&ada, rows), []);
     assert_eq!(column(&ben, rows), column(&ada, rows));
 }
+
+#[test]
+fn a_damaged_text_under_a_pending_write_stops_no_sync() {
+    let (mut stage, ben, folder, _) = plot();
+    let ada = stage.ada.clone();
+    ada.migrate(
+        "ALTER TABLE patient ADD name; ALTER TABLE patient ADD age; ALTER TABLE patient ADD bed",
+    )
+    .unwrap();
+    stage.sync(&[&ada, &ben]);
+    run(&ben, "UPDATE patient SET bed = 1");
+    damage(&folder, "UPDATE patient SET name = CAST(x'ff' AS TEXT)");
+    run(&ada, "UPDATE patient SET age = 7");
+    stage.sync(&[&ada, &ben, &ada]);
+    for device in [&ada, &ben] {
+        let rows = "SELECT DISTINCT json_array(name, age, bed) FROM patient";
+        assert_eq!(column(device, rows), ["[null,7,1]".into()]);
+    }
+}
