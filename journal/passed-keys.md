@@ -58,7 +58,8 @@ At first a vacated key was forgotten with its row, so that state would not grow 
 | Keep the whole record for good. | Its hash of the row's values would let a newcomer test guesses at a row that is meant to be forgotten. |
 | Keep a holder with only the key's hash, and none for a UUID. | Chosen. State grows only with deleted keys that another row could take. |
 
-Without the values, a row that is typed in again counts as another. Only a circle's nulled reference is set to it, since the guide gives no other way to have that back.
+Without the values, a row that is typed in again counts as another. At first a circle's nulled reference was set to any such row, and a lost write was restored to none.
+[Both were wrong](bugs/core-10-and-11-a-parent-that-is-typed-in-after-the-retention.md). A device that sees a row forgotten now keeps its hash while a conflict or a nulled reference names it, outside the shared state.
 
-A hash cannot follow a conversion. But the writer converts a late write, and still has the old value, so she looks up that value's holder and lets the write lose.
+A hash cannot follow a conversion. But the writer converts a late write, and still has the old value, so she looks up the holder of each value that the parent has had, and lets the write lose.
 A primary key needs nothing: a write whose key the new type would respell already loses.

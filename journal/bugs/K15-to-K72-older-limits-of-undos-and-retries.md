@@ -11,7 +11,7 @@ Status: partly fixed.
 | K17 | A dropped copy leaves deleted values readable. | fixed | `attacks/overtaken_deletes.rs` |
 | K26 | A reset during a reload drops a row whose audience is damaged. | [fixed](K26-a-reset-during-a-reload-drops-a-row.md) | `attacks/failed_circles.rs` |
 | K27 | `left` is too low after a migration has changed keys. | fixed | `attacks/overtaken_deletes.rs` |
-| K28 | `left` misses an audience that has forgotten the whole delete. | open | expected failure in `fold/passed_keys.rs` |
+| K28 | `left` misses an audience that has forgotten the whole delete. | [partly fixed](K28-left-misses-a-forgotten-audience.md) | expected failure in `fold/passed_keys.rs` |
 | K29 | A rejected update of a key keeps other people's rows. | fixed | `attacks/late_values.rs` |
 | K38 | Damage to a store row stops the device. | [partly fixed](K38-a-damaged-store-row-stops-the-device.md) | expected failure in `attacks/failed_circles.rs` |
 | K39 | Rows that a delete sets aside are all held in memory. | open | expected failure in `fold/large_deletes.rs` |

@@ -7,14 +7,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, WriteId};
 
-use super::{Draft, restore::SPELLED_OUT_BYTES};
+use super::{Draft, converted_parents::converts_a_referenced_value, restore::SPELLED_OUT_BYTES};
 use crate::{
     Result, Undo, Value,
     key::Key,
     schema::{LATEST, ReferenceId, Table},
     state::{
         conflicts::Origin,
-        deletions::vacated::{KeyHistory, keys_of, values_of},
+        deletions::{
+            Record,
+            vacated::{KeyHistory, keys_of, values_of},
+        },
         holders::{Holder, ShortHash},
         tables::Tables,
     },
@@ -42,8 +45,6 @@ pub(crate) struct PassedKeys {
     keys: BTreeMap<ShortHash, WriteId>,
     /// The referenced values of the deleted parents that those keep from coming back.
     barred: BTreeSet<ShortHash>,
-    /// Those of the `keys` whose former rows are forgotten, so that nobody could have typed them in as they were.
-    uncompared: BTreeSet<ShortHash>,
 }
 
 impl PassedKeys {
@@ -84,9 +85,10 @@ impl PassedKeys {
                 true
             })?;
             for (key, holder) in holders {
-                if is_another_row(&history, position, key, &holder)? {
+                let is_typed_in_again = holder.since == Holder::UNCOMPARED
+                    && tables.awaited_row(audience, key)? == Some(holder.arrived_as);
+                if !is_typed_in_again && is_another_row(&history, position, key, &holder)? {
                     passed.keys.insert(key, holder.arrived_by);
-                    (passed.uncompared).extend((holder.since == Holder::UNCOMPARED).then_some(key));
                 }
             }
 
@@ -109,9 +111,16 @@ impl PassedKeys {
                 }
             }
             let deleted = "is_state AND change = 'delete' AND NOT is_undoing";
-            for record in tables.records_where(audience, deleted).since(position) {
+            let mut rewrites = tables.catalog().schema().rewrites().iter();
+            let first = match rewrites.any(|it| it.position >= position) {
+                true => Position::START,
+                false => position,
+            };
+            for record in tables.records_where(audience, deleted).since(first) {
                 let record = record?;
-                if let Some((table, row)) = tables.row_of_record(&record, LATEST)? {
+                if record.origin.position < position {
+                    comparison.compare_earlier(&record)?;
+                } else if let Some((table, row)) = tables.row_of_record(&record, LATEST)? {
                     comparison.compare(
                         (record.origin.position, record.origin.write),
                         table,
@@ -132,12 +141,6 @@ impl PassedKeys {
     /// It may be true of a key that no row has at present.
     pub(crate) fn contains(&self, key: &Key) -> bool {
         self.keys.contains_key(&key.into())
-    }
-
-    /// Whether a nulled reference must not be set to this value again. Once its parent is forgotten, typing one in is the only
-    /// way to have it back.
-    pub(super) fn bars_relinking(&self, value: &Key) -> bool {
-        self.contains(value) && !self.uncompared.contains(&value.into())
     }
 
     pub(super) fn bar(&mut self, value: &Key) {
@@ -195,6 +198,48 @@ impl Comparison<'_> {
         Ok(false)
     }
 
+    /// For a row that was gone already, and that a lost write may have meant all the same. The holders know nothing of it once a
+    /// migration has converted its referenced values.
+    fn compare_earlier(&mut self, record: &Record) -> Result<()> {
+        let (tables, catalog, left_at) =
+            (self.tables, self.tables.catalog(), record.origin.position);
+        let Some((then, old)) = tables.row_of_record(record, left_at)? else {
+            return Ok(());
+        };
+        let is_renamed = then.past.dropped.is_some()
+            || converts_a_referenced_value(catalog, then.id, self.since..=LATEST);
+        let Some((table, row)) = is_renamed
+            .then(|| tables.row_of_record(record, LATEST))
+            .transpose()?
+            .flatten()
+        else {
+            return Ok(());
+        };
+        for referenced in catalog.referenced_keys(table.id) {
+            let former = match then.id == table.id {
+                true => Key::of(table.id, &referenced.columns, &old),
+                false => Key::primary(then, &old),
+            };
+            let passed_at = self
+                .history
+                .holder((&former).into())?
+                .unwrap_or_default()
+                .passed_at;
+            if !(left_at..self.since).contains(&passed_at)
+                && let Some(values) = referenced.values(&row)
+                && catalog.reference(referenced.references[0]).holds_at(LATEST)
+                && let Some(like) = tables.parent(referenced.references[0], &values)?
+                && let Some(present) = tables.row(table, &like)?
+                && values_of(catalog, table, LATEST, &present)
+                    != values_of(catalog, table, LATEST, &row)
+            {
+                let key = Key::of(table.id, &referenced.columns, &row);
+                (self.passed.keys.entry((&key).into())).or_insert(record.origin.write);
+            }
+        }
+        Ok(())
+    }
+
     fn compare(
         &mut self,
         (left_at, left_by): (Position, WriteId),
@@ -231,7 +276,6 @@ impl Comparison<'_> {
                     self.passed.keys.remove(&key);
                 } else if !is_the_same && !is_on_record {
                     self.passed.keys.entry(key).or_insert(left_by);
-                    self.passed.uncompared.remove(&key);
                 }
             }
         }

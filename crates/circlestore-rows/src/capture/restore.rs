@@ -33,6 +33,7 @@ use crate::{
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
+        deletions::vacated::{KeyHistory, keys_of},
         edit::RowEdit,
         kept::{Content, Kept, Redo, Redoing, Unreadable},
         orphans::Parent,
@@ -259,6 +260,7 @@ impl<'a> ConflictResolver<'a> {
         }
         let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
         recorded.name_in(tables, &mut draft);
+        name_former_passings(tables, position, &mut draft)?;
         carried_over.sort_by_key(|it| it.ordinal);
         for conflict in carried_over {
             let terms = &mut draft.parts.entry(conflict.audience).or_default().terms;
@@ -374,6 +376,27 @@ pub(super) fn find_conflicts(
         position,
         found.into_iter().map(|(_, audience)| audience).collect(),
     ))
+}
+
+/// Has the store's part say which of their keys' rows its parents are, where a migration at `position` has deleted them.
+fn name_former_passings(tables: Tables<'_>, position: Position, draft: &mut Draft) -> Result<()> {
+    let part = draft.parts.get_mut(&Audience::Store);
+    let Some(part) = part.filter(|it| it.terms.purpose == WritePurpose::Restore(None)) else {
+        return Ok(());
+    };
+    let (history, mut writes) = (KeyHistory::new(tables, Audience::Store), Vec::new());
+    for change in &part.changes {
+        let (table, row) = row_of(tables, Audience::Store, change);
+        for key in keys_of(tables.catalog(), table, LATEST, &row).into_keys() {
+            let left = history.first_vacated(key, position)?;
+            writes.extend(
+                left.filter(|it| it.at == position)
+                    .and_then(|it| it.passed_by()),
+            );
+        }
+    }
+    part.note_seen(writes);
+    Ok(())
 }
 
 /// Adds what lost changes had set in dropped columns, so that readers keep it as `ColumnDropped`. Returns those rows' keys.

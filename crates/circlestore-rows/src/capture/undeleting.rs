@@ -105,6 +105,8 @@ pub struct Undeleting {
     user: UserId,
     is_admin: bool,
     passed: PassedKeys,
+    /// The store's rows that are still gone, if it has forgotten the whole delete.
+    forgotten: usize,
 }
 
 impl Undeleting {
@@ -276,6 +278,10 @@ impl<'a> UndoPlanner<'a> {
         let audiences = Vec::from_iter(audiences);
         Ok(Undeleting {
             passed: passed_keys(self.tables, position, &audiences, undecided)?,
+            forgotten: match only.is_none() && !audiences.contains(&Audience::Store) {
+                true => self.tables.count_forgotten(position)?,
+                false => 0,
+            },
             write,
             position,
             audiences,
@@ -433,7 +439,13 @@ impl<'a> UndoPlanner<'a> {
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience, WHOLE)?;
         let in_conflicts = self.count_set_aside(undo, audience)?;
-        Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
+        // The first audience answers for the store, if that is not among them.
+        let forgotten = undo.forgotten * usize::from(undo.audiences.first() == Some(&audience));
+        Ok(missing.rows.len()
+            + missing.references.len()
+            + missing.out_of_reach
+            + in_conflicts
+            + forgotten)
     }
 
     /// How many rows the `draft` of [`Self::draft_return_of_set_aside`] leaves out, because they lack a parent or later writes have
@@ -567,10 +579,6 @@ impl<'a> UndoPlanner<'a> {
         may_be_nulled: bool,
         is_coming: impl Fn(&Key) -> bool,
     ) -> Result<bool> {
-        let is_another = |parent: &Key| match edit.old {
-            Some(_) => undo.passed.bars_relinking(parent),
-            None => undo.passed.contains(parent),
-        };
         for (id, reference) in self.tables.catalog().schema()[edit.table].references_with_ids() {
             let is_needed = reference.holds_at(LATEST)
                 && edit.changes_any(&reference.columns)
@@ -582,7 +590,7 @@ impl<'a> UndoPlanner<'a> {
                 .and_then(|row| reference.values(row))
                 && let parent = Key::referenced(reference, &values)
                 && !is_coming(&parent)
-                && (is_another(&parent) || !self.tables.has_parent(id, &values)?)
+                && (undo.passed.contains(&parent) || !self.tables.has_parent(id, &values)?)
             {
                 return Ok(false);
             }

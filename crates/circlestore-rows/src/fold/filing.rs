@@ -259,7 +259,7 @@ impl Confirmed<'_> {
         merged.is_an_edit = *purpose == WritePurpose::Edit;
         let tables = self.fold.tables;
         (merged.new_keys).extend(tables.keys_left_by(audience, self.origin.position, part));
-        merged.moves = KeyMoves::for_purpose(purpose);
+        merged.moves = KeyMoves::for_part(part);
         if !merged.conflicts.is_empty() {
             self.file_basis(audience, part)?;
         }

@@ -76,6 +76,8 @@ impl RowMerge<'_> {
             };
             for &id in &referenced.references {
                 let link = (id, Key::referenced(self.catalog.reference(id), &values));
+                // A circle's undecided write may reference it too, although no child of this audience can.
+                self.fold.note_children(&link.1);
                 if !self.children(&link, &values)?.is_subset(seen) {
                     let why = "whose key this write gives to another row, and its author had not seen that";
                     return Err(self.broken(Loss::ChangedSinceRead, id, why));

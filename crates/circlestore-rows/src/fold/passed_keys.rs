@@ -82,9 +82,9 @@ impl Fold<'_> {
 
 impl RowMerge<'_> {
     /// For a part that has missed the passing of this key in its own audience. An undo or a restore may name a row whose
-    /// reference is to be nulled so.
+    /// reference is to be nulled so. And a circle's part of a spanning write has no guard if it only updates, so it may not lose.
     pub(super) fn refuse_if_replaced(&self, key: &Key) -> Result<()> {
-        if !self.is_an_edit {
+        if !self.is_an_edit || self.fold.orphan_rule && self.audience != Audience::Store {
             return Ok(());
         }
         let history = KeyHistory::new(self.fold.tables, self.audience);

@@ -154,9 +154,7 @@ impl Undo {
         audience: Audience,
         part: Option<&OpenedPart>,
     ) -> Result<KeyMoves> {
-        let mut moves = part.map_or_else(KeyMoves::default, |it| {
-            KeyMoves::for_purpose(&it.terms.purpose)
-        });
+        let mut moves = part.map_or_else(KeyMoves::default, KeyMoves::for_part);
         let new_keys = part
             .map(|it| tables.keys_updated_by(audience, it))
             .unwrap_or_default();

@@ -119,7 +119,9 @@ fn summarise_circle(
     is_exempt: impl Fn(&Value) -> bool,
 ) -> Option<Summary<Subject>> {
     let latest = changes.last()?;
-    if part.terms.purpose != WritePurpose::Edit || part.terms.rewrites_seen != latest.rewrites_seen
+    if part.terms.purpose != WritePurpose::Edit
+        || part.terms.rewrites_seen != latest.rewrites_seen
+        || part.has_handovers()
     {
         return None;
     }
@@ -151,7 +153,15 @@ fn summarise_store(
         RowChange::Delete { table, .. } => Some(table.0),
         RowChange::Insert { .. } | RowChange::Update { .. } => None,
     });
-    let tables: std::collections::BTreeSet<_> = deletes.collect();
+    // A key that passes to another row leaves late children without their parent, as a delete does.
+    let passed = part
+        .terms
+        .additions
+        .handovers
+        .rows
+        .iter()
+        .map(|it| it.table.0);
+    let tables: std::collections::BTreeSet<_> = deletes.chain(passed).collect();
     let claims = (part.changes.iter())
         .filter(|it| !matches!(it, RowChange::Delete { .. }) && can_move_to(it.table()));
     let claims = std::collections::BTreeSet::from_iter(claims.map(|it| it.table().0));

@@ -161,7 +161,13 @@ fn an_undo_gives_no_child_to_a_later_row_of_its_parents_key_whatever_has_happene
 
 #[test]
 fn a_row_that_a_migration_has_deleted_is_the_same_once_a_circles_restore_has_brought_it_back() {
+    restore_what_a_migration_has_deleted(&[]);
+    restore_what_a_migration_has_deleted(&["INSERT INTO bed VALUES (1, 'Ivy')", DISCHARGE]);
+}
+
+fn restore_what_a_migration_has_deleted(earlier: &[&str]) {
     let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A, B]);
+    earlier.iter().for_each(|it| drop(device.write(it)));
     device.write("INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO chart VALUES ($A, 1, 1, NULL), ($B, 1, 1, NULL)");
     let late = device.make("UPDATE bed SET patient = 'Rose'");
     device.migrate("DELETE FROM bed");
@@ -430,21 +436,92 @@ fn a_forgotten_key_goes_with_its_table_also_on_a_device_that_loads_a_delta() {
 }
 
 #[test]
-fn a_nulled_reference_is_set_again_to_a_parent_that_is_typed_in_after_the_retention() {
-    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
-    device.write("INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
-    let delete = device.write(DISCHARGE);
-    device.forget_all();
-    device.write("INSERT INTO bed VALUES (1, 'Rose')");
-    device.undo(&delete, BEN);
-    assert_eq!(device.read("SELECT near FROM chart"), ["1"]);
+fn after_the_retention_an_undo_and_a_restore_reach_only_a_parent_that_is_typed_in_as_it_was() {
+    for (patient, is_hers) in [("Rosa", true), ("Ruth", false)] {
+        let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+        device.write("INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Rosa'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
+        let late = device.make("INSERT INTO drip VALUES ('insulin', 2)");
+        let delete = device.write("DELETE FROM bed");
+        assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
+        device.forget_all();
+        device.write(&format!(
+            "INSERT INTO bed VALUES (1, '{patient}'), (2, '{patient}')"
+        ));
+        assert_eq!(
+            device.undo(&delete, BEN),
+            (is_hers.into(), (!is_hers).into())
+        );
+        let again = device.rows.resolver().draft_restoration(late.id, None);
+        assert_eq!(again.is_ok(), is_hers);
+        if let Ok(again) = again {
+            assert_eq!(device.loss(&Entry::new(again.parts)), None);
+            device.forget_all();
+            let kept = device
+                .rows
+                .connection()
+                .prepare("SELECT 1 FROM circlestore__awaited_rows");
+            assert!(!kept.unwrap().exists([]).unwrap());
+        }
+    }
+}
+
+const CODES: &str = "CREATE TABLE bed (id PRIMARY KEY, code TEXT UNIQUE);
+    CREATE TABLE drip (drug PRIMARY KEY, bed TEXT REFERENCES bed (code) ON DELETE CASCADE)";
+const UPPER: &str = "UPDATE bed SET code = upper(code); UPDATE drip SET bed = upper(bed)";
+
+#[test]
+fn a_restore_gives_no_child_to_a_row_that_has_taken_a_value_which_a_migration_converts() {
+    for (before, after, is_hers) in [
+        ("('Ruth', 'a')", "('Ivy', 'B')", false),
+        ("('Ruth', 'A')", "('Ivy', 'B')", false),
+        ("('Ivy', 'b')", "('Ruth', 'A')", false),
+        ("('Ivy', 'b')", "('Rosa', 'A')", true),
+    ] {
+        let mut device = Device::new(CODES, &[]);
+        device.write("INSERT INTO bed VALUES ('Zed', 'a')");
+        device.write("DELETE FROM bed");
+        device.write("INSERT INTO bed VALUES ('Rosa', 'a')");
+        let late = device.make("INSERT INTO drip VALUES ('insulin', 'a')");
+        device.write("DELETE FROM bed");
+        assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
+        device.write(&format!("INSERT INTO bed VALUES {before}"));
+        device.migrate(UPPER);
+        device.write(&format!("INSERT INTO bed VALUES {after}"));
+        let again = device.rows.resolver().draft_restoration(late.id, None);
+        assert_eq!(again.is_ok(), is_hers, "{before}, {after}");
+    }
+}
+
+#[test]
+fn a_late_child_misses_a_row_to_which_a_migration_gives_its_deleted_parents_value() {
+    const DELETE: &str = "DELETE FROM bed WHERE id = 'Rosa';";
+    for (rosas, ruths) in [('a', 'A'), ('A', 'a')] {
+        for (written, earlier, within) in [(DELETE, "", ""), ("", DELETE, ""), ("", "", DELETE)] {
+            let mut device = Device::new(CODES, &[]);
+            device.write(&format!(
+                "INSERT INTO bed VALUES ('Rosa', '{rosas}'), ('Ruth', '{ruths}'), ('Ivy', 'b')"
+            ));
+            let late = device.make(&format!("INSERT INTO drip VALUES ('insulin', '{rosas}')"));
+            let for_ivy = device.make("INSERT INTO drip VALUES ('saline', 'b')");
+            if !written.is_empty() {
+                device.write(written);
+            }
+            if !earlier.is_empty() {
+                device.migrate(earlier);
+            }
+            device.migrate(&format!("{within}{UPPER}"));
+            let losses = [late, for_ivy].map(|it| device.loss(&device.converted(&it)));
+            assert_eq!(
+                losses,
+                [Some(Loss::SchemaChanged), None],
+                "{rosas}, {written}, {within}"
+            );
+        }
+    }
 }
 
 #[test]
 fn a_late_child_misses_a_row_that_has_taken_a_value_which_a_migration_converts() {
-    const CODES: &str = "CREATE TABLE bed (id PRIMARY KEY, code TEXT UNIQUE);
-        CREATE TABLE drip (drug PRIMARY KEY, bed TEXT REFERENCES bed (code) ON DELETE CASCADE)";
-    const UPPER: &str = "UPDATE bed SET code = upper(code); UPDATE drip SET bed = upper(bed)";
     const DELETE: &str = "DELETE FROM bed";
     for (steps, is_passed) in [
         (&[UPPER][..], false),
@@ -720,18 +797,32 @@ fn a_circles_late_child_reaches_the_second_row_of_a_store_key_once_that_is_back(
     assert_eq!(device.loss(&late), None, "it counts as another row");
 }
 
-// Known issue K28.
-#[test]
-#[should_panic(expected = "the store's rows are not counted")]
-fn an_undo_counts_the_rows_of_an_audience_that_has_forgotten_the_whole_delete() {
-    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
-    device.write("INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Omar'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
+/// Undoes the delete of two beds that the store has forgotten, once the first is typed in again. Returns how many are left.
+fn left_of_a_forgotten_delete(key: &str) -> usize {
+    let schema = "CREATE TABLE bed (id PRIMARY KEY, patient);
+        CREATE TABLE chart (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, near REFERENCES bed ON DELETE SET NULL)";
+    let mut device = Device::new(schema, &[A]);
+    device.write(&format!(
+        "INSERT INTO bed VALUES (1, 'Rosa'), ({key}, 'Omar'); INSERT INTO chart VALUES ($A, 1)"
+    ));
     let delete = device.write("DELETE FROM bed");
     device.forget_all();
     device.write("INSERT INTO bed VALUES (1, 'Rosa')");
+    device.undo(&delete, BEN).1
+}
+
+#[test]
+fn an_undo_counts_the_rows_of_a_store_that_has_forgotten_the_whole_delete() {
+    assert_eq!(left_of_a_forgotten_delete("2"), 1);
+}
+
+// Known issue K28.
+#[test]
+#[should_panic(expected = "it is not counted")]
+fn an_undo_counts_a_forgotten_row_whose_key_is_a_uuid() {
     assert_eq!(
-        device.undo(&delete, BEN).1,
+        left_of_a_forgotten_delete("uuid7()"),
         1,
-        "the store's rows are not counted"
+        "it is not counted"
     );
 }

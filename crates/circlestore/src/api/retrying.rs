@@ -128,7 +128,7 @@ fn require_no_copy(
 
 /// The writes that a rejected or lost one builds on, and those that have made them again.
 pub(super) fn writes_built_on(database: &Database, write: WriteId) -> Result<Vec<WriteId>> {
-    let mut writes = Vec::new();
+    let mut writes = retries::applied_before(database, write)?;
     for earlier in retries::rejected_write(database, write)?
         .into_iter()
         .flat_map(|it| it.builds_on)

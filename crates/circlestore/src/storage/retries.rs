@@ -13,6 +13,8 @@ use crate::Result;
 
 /// These start the names of records, and a write's id follows. The first lasts as long as its item.
 const REJECTED: &str = "rejected write ";
+/// The earlier writes that it builds on, and that had applied. This lasts as long as the first.
+const APPLIED_BEFORE: &str = "applied before write ";
 /// The id of the write's retry, for as long as some rejected write may build on it.
 const RETRIED: &str = "retried write ";
 /// The `seq` of each retry that may still be queued.
@@ -71,6 +73,11 @@ fn keep(
         made_at: item.made_at,
         builds_on: builds_on.collect(),
     };
+    let named = write.named().iter().map(|it| it.1);
+    let applied = Vec::from_iter(named.filter(|it| !record.builds_on.contains(it)));
+    if !applied.is_empty() {
+        database.put(&format!("{APPLIED_BEFORE}{}", item.id), &applied)?;
+    }
     database.put(&format!("{REJECTED}{}", item.id), &record)
 }
 
@@ -109,6 +116,11 @@ pub(crate) fn rejected_write(database: &Database, id: WriteId) -> Result<Option<
     database.get(&format!("{REJECTED}{id}"))
 }
 
+/// The applied writes that a rejected or lost one builds on.
+pub(crate) fn applied_before(database: &Database, id: WriteId) -> Result<Vec<WriteId>> {
+    Ok((database.get(&format!("{APPLIED_BEFORE}{id}"))?).unwrap_or_default())
+}
+
 /// The latest write in the line of retries that starts with `id`.
 pub(crate) fn latest_retry(database: &Database, mut id: WriteId) -> Result<WriteId> {
     while let Some(retry) = database.get(&format!("{RETRIED}{id}"))? {
@@ -130,6 +142,7 @@ pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> R
 /// Follows an item's dismissal.
 pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
     database.forget(&format!("{REJECTED}{id}"))?;
+    database.forget(&format!("{APPLIED_BEFORE}{id}"))?;
     if !keeps_any(database)? {
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
         database.run(sql, [])?;

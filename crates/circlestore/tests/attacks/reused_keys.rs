@@ -329,3 +329,89 @@ fn the_retry_of_a_write_that_builds_on_another_reaches_no_row_that_has_taken_its
         assert_eq!(it.ben.retry(late).is_err(), is_passed);
     }
 }
+
+#[test]
+fn a_retry_reaches_the_row_that_its_authors_applied_write_has_brought_to_a_key() {
+    let schema = format!(
+        "CREATE TABLE bed (id INTEGER PRIMARY KEY, who);
+         CREATE TABLE chart ({CIRCLE} PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE)"
+    );
+    let mut it = Pair::new(&schema, "INSERT INTO bed VALUES (1, 'Ivy')");
+    write(&it.ada, "DELETE FROM bed");
+    it.sync();
+    write(&it.ben, "INSERT INTO bed VALUES (1, 'Rosa')");
+    let chart = write(
+        &it.ben,
+        &format!("INSERT INTO chart VALUES ('{}', 1)", it.team),
+    );
+    let ben = [it.ben.user().unwrap()];
+    it.ada.remove_members(it.team, &ben).unwrap();
+    it.sync();
+    it.ada.add_members(it.team, &ben, false).unwrap();
+    it.sync();
+    it.ben.retry(chart).unwrap();
+    it.sync();
+    assert_eq!(
+        it.read("SELECT who FROM chart JOIN bed ON bed = id"),
+        "Rosa"
+    );
+}
+
+#[test]
+fn a_circles_pending_child_loses_on_its_own_device_too_once_its_parent_is_replaced() {
+    let schema = format!(
+        "CREATE TABLE bed (id INTEGER PRIMARY KEY, who);
+         CREATE TABLE chart ({CIRCLE} PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE)"
+    );
+    let mut it = Pair::new(&schema, "INSERT INTO bed VALUES (1, 'Rosa')");
+    let chart = write(
+        &it.ben,
+        &format!("INSERT INTO chart VALUES ('{}', 1)", it.team),
+    );
+    write(
+        &it.ada,
+        "DELETE FROM bed; INSERT INTO bed VALUES (1, 'Ruth')",
+    );
+    it.sync();
+    assert_eq!(outcome(&it.ben, chart), "lost ParentMissing");
+    assert_eq!(column(&it.ben, "SELECT bed FROM chart"), []);
+}
+
+#[test]
+fn a_spanning_write_applies_whole_or_loses_whole_if_its_circles_row_is_replaced() {
+    let schema = format!(
+        "CREATE TABLE visit (id INTEGER PRIMARY KEY, status);
+         CREATE TABLE plan ({CIRCLE}, id, body, remark, PRIMARY KEY (circle, id));
+         CREATE TABLE dose ({CIRCLE}, id, plan, PRIMARY KEY (circle, id), FOREIGN KEY (circle, plan) REFERENCES plan ON DELETE CASCADE)"
+    );
+    for late in [
+        "UPDATE plan SET remark = 'given'",
+        "INSERT INTO dose SELECT circle, uuid7(), id FROM plan",
+    ] {
+        let rows =
+            "INSERT INTO visit VALUES (1, 'open'); INSERT INTO plan VALUES ($, 'p', 'first', NULL)";
+        let mut it = Pair::new(&schema, rows);
+        let late = write(
+            &it.ben,
+            &format!("UPDATE visit SET status = 'done'; {late}"),
+        );
+        write(
+            &it.ada,
+            &format!(
+                "DELETE FROM plan; INSERT INTO plan VALUES ('{}', 'p', 'second', NULL)",
+                it.team
+            ),
+        );
+        it.sync();
+        let is_done = it.read("SELECT status FROM visit") == "done";
+        assert_eq!(outcome(&it.ben, late) == "applied", is_done);
+        assert_eq!(
+            it.read("SELECT count(remark) + (SELECT count(*) FROM dose) FROM plan"),
+            "0"
+        );
+        assert_eq!(
+            it.read("SELECT count(*) FROM circlestore_conflicts WHERE audience <> 'store'"),
+            "1"
+        );
+    }
+}

@@ -101,6 +101,7 @@ impl Filing<'_> {
         let (tables, audience, now) = (self.tables, self.audience, self.at);
         let through = through.min(Position(now.0.saturating_sub(1)));
         let (mut missed, mut has_changed_state) = (None, false);
+        let mut forgotten = BTreeMap::new();
         for position in tables.writes_kept_from(audience, through)? {
             let mut lasting = BTreeSet::new();
             let may_last = "(change = 'basis' OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
@@ -121,7 +122,7 @@ impl Filing<'_> {
                 let record = record?;
                 has_changed_state |= record.is_state;
                 self.remove(&record)?;
-                self.remember_key(&record)?;
+                forgotten.extend(self.remember_key(&record)?);
                 if !lasting.is_empty() {
                     let kept = match lasting.contains(&record.ordinal) {
                         true => record,
@@ -135,6 +136,7 @@ impl Filing<'_> {
                 }
             }
         }
+        tables.keep_awaited_rows(audience, forgotten)?;
         match has_changed_state {
             true => self.set_mark(through),
             false => Ok(()),

@@ -11,6 +11,7 @@
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `missed` | deletes of rows that were already set aside |
 //! | `vacated` | the keys that rows have left, and whether a row that takes one is the same |
+//! | `awaited` | forgotten rows that a restore or an undo must still recognise |
 //! | `rekeyed` | which rows a part gives other keys |
 //! | `basis` | conflicts whose keys are older than their position |
 //! | `superseding` | nulled references that a later write has cleared |
@@ -20,6 +21,7 @@
 //! | `legacy` | deletes from before format 7, whose records are no state |
 //! | `spelled_out` | what keeps those from being undone twice |
 
+mod awaited;
 pub(crate) mod basis;
 pub(crate) mod carrying;
 pub(crate) mod content;

@@ -14,7 +14,7 @@ use circlestore_protocol::{Audience, Position, WriteId};
 
 use super::{Filing, Kind, Record, table_for};
 use crate::{
-    Result, Value, WritePurpose,
+    OpenedPart, Result, Value, WritePurpose,
     key::Key,
     schema::{Reference, Table},
     state::{
@@ -52,6 +52,11 @@ pub(crate) struct Vacated {
 }
 
 impl Vacated {
+    /// The write that had passed the key to its row, if that was not the key's first.
+    pub(crate) fn passed_by(&self) -> Option<WriteId> {
+        Some(self.came_by[0]).filter(|it| *it != WriteId::default())
+    }
+
     /// They sort by key, and then by position.
     fn encode(&self, key: ShortHash) -> Vec<u8> {
         let [at, since] = [self.at, self.since].map(|it| it.0.to_be_bytes());
@@ -110,6 +115,8 @@ pub(crate) struct KeyMoves {
     returns_from: Option<Position>,
     /// Whether it brings back rows whose records may have been forgotten.
     spells_out: bool,
+    /// The writes that its author has [seen](crate::Additions::seen) bring rows to their keys.
+    seen: BTreeSet<WriteId>,
 }
 
 /// The row's values at a position. A column that has since been added makes no difference while it has its default.
@@ -182,13 +189,15 @@ fn parents_of(table: &Table, at: Position, row: &Row) -> Vec<(Audience, ShortHas
 }
 
 impl KeyMoves {
-    pub(crate) fn for_purpose(purpose: &WritePurpose) -> Self {
+    pub(crate) fn for_part(part: &OpenedPart) -> Self {
+        let purpose = &part.terms.purpose;
         Self {
             returns_from: match purpose {
                 WritePurpose::Undo(undone) => Some(undone.position),
                 other => other.restored().first().copied(),
             },
             spells_out: *purpose == WritePurpose::Restore(None),
+            seen: part.writes_seen(),
             ..Self::default()
         }
     }
@@ -480,12 +489,15 @@ impl<'a> KeyHistory<'a> {
         {
             return Ok(Some(undone));
         }
-        // A migration leaves no trace to compare. But the key has had no other row that a restore could bring.
-        if let [only] = vacated
-            && moves.spells_out
-            && (only.trace, only.since) == (ShortHash::default(), Position::START)
-        {
-            return Ok(Some(*only));
+        // A migration leaves no trace to compare. A restore names the write that had brought its row, unless the key has had no other.
+        let is_named = |it: &Vacated| {
+            it.passed_by()
+                .map_or(vacated.len() == 1, |it| moves.seen.contains(&it))
+        };
+        let by_a_migration =
+            (vacated.iter()).find(|it| it.trace == ShortHash::default() && is_named(it));
+        if let Some(it) = by_a_migration.filter(|_| moves.spells_out) {
+            return Ok(Some(*it));
         }
         let is_equal = |it: &&Vacated| it.at < now && it.trace == arrival.values;
         let Some(&equal) = vacated.iter().find(is_equal).filter(|_| !has_a_new_parent) else {
@@ -504,9 +516,37 @@ impl<'a> KeyHistory<'a> {
     }
 }
 
+impl Tables<'_> {
+    /// How many rows the store has forgotten of those that left it at this position, and lacks. Those under a UUID leave no trace.
+    pub(crate) fn count_forgotten(&self, position: Position) -> Result<usize> {
+        let mut gone = BTreeMap::<_, BTreeSet<_>>::new();
+        self.scan_holders(Audience::Store, |key, holder| {
+            if holder.forgotten_departure() == Some(position) {
+                gone.entry(holder.source()).or_default().insert(key);
+            }
+            true
+        })?;
+        let mut count = 0;
+        for table in (self.catalog().schema().tables.iter()).filter(|it| it.past.dropped.is_none())
+        {
+            let source = (table.primary_key.last()).map(|it| KeySource::new(table.id, it.column));
+            if let Some(mut keys) = source.and_then(|it| gone.remove(&it)) {
+                self.scan(table, Audience::Store, |row| {
+                    keys.remove(&(&Key::primary(table, &row)).into());
+                })?;
+                count += keys.len();
+            }
+        }
+        Ok(count)
+    }
+}
+
 impl Filing<'_> {
-    /// Keeps what later writes need of a record that is being forgotten.
-    pub(super) fn remember_key(&mut self, record: &Record) -> Result<()> {
+    /// Keeps what later writes need of a record that is being forgotten. If it does, it returns the key and its row's trace.
+    pub(super) fn remember_key(
+        &mut self,
+        record: &Record,
+    ) -> Result<Option<(ShortHash, ShortHash)>> {
         if let (Kind::Vacated, Value::Blob(bytes)) = (record.kind, &record.content)
             && let Some((key, vacated)) = Vacated::decode(bytes)
             && let Some(source) = vacated.source
@@ -516,8 +556,9 @@ impl Filing<'_> {
             let holder = Holder::of_forgotten(source, vacated.at, self.at);
             let revision = self.tables.set_holder(self.audience, key, Some(&holder))?;
             self.digest.follow_version(&revision);
+            return Ok(Some((key, vacated.trace)));
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Erases that again, for the keys whose table or column was dropped after one position and `through` another.

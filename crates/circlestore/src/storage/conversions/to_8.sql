@@ -114,3 +114,11 @@ CREATE INDEX circlestore__store_deletions_by_key
   ON circlestore__store_deletions (audience, content) WHERE change = 'vacated';
 CREATE INDEX circlestore__circle_deletions_by_key
   ON circlestore__circle_deletions (audience, content) WHERE change = 'vacated';
+
+-- No row has been forgotten with a holder yet.
+CREATE TABLE circlestore__awaited_rows (
+  audience TEXT NOT NULL,
+  key BLOB NOT NULL,
+  trace BLOB NOT NULL,
+  PRIMARY KEY (audience, key)
+) WITHOUT ROWID;
