@@ -141,6 +141,9 @@ pub enum Right {
     Admin,
     /// To create circles in a store that [limits](Setting::LimitCreators) who may.
     CreateCircles,
+    /// To be in the store on a staff directory's word, although none has enrolled her. It allows nothing, and tells
+    /// every admin's device that she is a leaver once a listing lacks her.
+    Listed,
 }
 
 impl Right {
@@ -149,6 +152,7 @@ impl Right {
         match self {
             Self::Admin => "admin",
             Self::CreateCircles => "create-circles",
+            Self::Listed => "listed",
         }
     }
 }
@@ -217,7 +221,7 @@ impl Motion {
             | StoreChange::Join { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Grant {
-                right: Right::CreateCircles,
+                right: Right::CreateCircles | Right::Listed,
                 ..
             }
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))

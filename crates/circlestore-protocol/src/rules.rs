@@ -111,6 +111,8 @@ rules! {
     later_passes_are_recorded: SEVEN,
     /// A manager can be made a member in one change, without losing the right to write.
     managers_can_be_demoted: EIGHT,
+    /// The roster records that a staff directory has listed a user whom none has enrolled.
+    listings_are_logged: EIGHT,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

@@ -139,7 +139,7 @@ fn about_person(remark: &Remark) -> String {
             "is suspended, and is put in no circle. See `circlestore consent list`".into()
         }
         Remark::NeverListed => {
-            "still reads the store, since no file on this device has listed her. If she has left, use `circlestore revoke`".into()
+            "still reads the store, since no file is known to have listed her. If she has left, use `circlestore revoke`".into()
         }
         Remark::AwaitsPass => {
             "has yet to use her pass, which the device that added her prints".into()

@@ -387,9 +387,44 @@ fn someone_who_was_listed_by_her_user_id_is_a_leaver_like_any_other() {
     assert_eq!(agency.apply(&with_zed, &[])["reinstated"], 1);
     zed.sync();
 
-    let apply = ["directory", "apply", &agency.file(TEAMS)];
-    assert_warns(
-        &agency.ada.link("laptop").ok(&apply),
-        "still reads the store",
-    );
+    let apply = ["directory", "apply", &agency.file(TEAMS), "--revoke"];
+    assert_eq!(agency.ada.link("laptop").ok(&apply)["revoked"], 1);
+    assert_eq!(zed.error(&["sync"]), "Suspended");
+}
+
+#[test]
+fn another_admins_device_shuts_out_a_leaver_who_was_listed_by_her_user_id_in_no_circle() {
+    let agency = Agency::new();
+    let [bo, guest, zed] = ["Bo", "Guest", "Zed"].map(|name| agency.ada.invite(name));
+    agency.ada.change(&["admin", "add", "Bo"]);
+    let id = &(agency.ada).rows("SELECT id FROM circlestore_users WHERE name = 'Zed'")[0];
+    agency.apply(&format!("1,Dan,,\n{id},Zed,,\n"), &[]);
+    let apply = ["directory", "apply", &agency.file("1,Dan,,\n"), "--revoke"];
+    assert_eq!(bo.ok(&apply)["revoked"], 1);
+    assert_eq!(zed.error(&["sync"]), "Suspended");
+    guest.sync();
+}
+
+// Known issue mended-7.
+#[test]
+#[should_panic(expected = "the leaver stays in")]
+fn another_device_shuts_out_a_leaver_who_was_listed_by_her_user_id_only_before_she_joined() {
+    let agency = Agency::new();
+    let code = agency.ada.ok(&["invite", "Zed"]);
+    let id = &agency.ada.rows("SELECT user FROM circlestore_codes")[0];
+    agency.apply(&format!("1,Dan,,\n{id},Zed,,\n"), &[]);
+    (agency.site.device("zed")).ok(&["join", code["code"].as_str().unwrap()]);
+    let apply = ["directory", "apply", &agency.file("1,Dan,,\n"), "--revoke"];
+    let reply = agency.ada.link("laptop").ok(&apply);
+    assert_eq!(reply["revoked"], 1, "the leaver stays in");
+}
+
+#[test]
+fn a_run_warns_of_someone_who_loses_a_circle_and_whom_no_file_has_listed() {
+    let agency = Agency::new();
+    let zed = agency.ada.invite("Zed");
+    agency.apply(TEAMS, &[]);
+    agency.ada.change(&["circle", "add", "north", "Zed"]);
+    assert_warns(&agency.apply(TEAMS, &["--revoke"]), "still reads the store");
+    zed.sync();
 }

@@ -183,8 +183,8 @@ impl User {
 
     /// Whether she was given a right, or new keys, after `seen` and before `position`.
     pub(super) fn has_gained_since(&self, seen: Position, position: Position) -> bool {
-        let rights = self.rights.iter().map(|(_, period)| *period);
-        rights
+        let rights = self.rights.iter().filter(|(it, _)| *it != Right::Listed);
+        (rights.map(|(_, period)| *period))
             .chain(self.spans().skip(1))
             .any(|period| seen < period.from && period.from < position)
     }

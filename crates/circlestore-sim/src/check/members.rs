@@ -450,6 +450,7 @@ impl Members {
                 match right {
                     Right::Admin => self.set_admin(*user, *granted),
                     Right::CreateCircles => set(&mut self.creators, *user, *granted),
+                    Right::Listed => {}
                 }
             }
             StoreChange::Set(Setting::LimitCreators(limited)) => {

@@ -78,7 +78,7 @@ fn still_in_force(
             user,
             right: given,
             granted: true,
-        }) => right(*user, *given),
+        }) if *given != Right::Listed => right(*user, *given),
         Change::Store(StoreChange::Invite {
             keys,
             invitee: Invitee::NewUser { admin: true, .. },

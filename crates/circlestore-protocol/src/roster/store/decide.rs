@@ -196,6 +196,10 @@ impl StoreRoster {
                 right,
                 granted,
             } => {
+                require(
+                    *right != Right::Listed || self.rules().listings_are_logged,
+                    Denial::Invalid,
+                )?;
                 acting_admin()?;
                 require(
                     present(user)?.has(*right, Rosters::NOW) != *granted,
@@ -444,7 +448,7 @@ impl StoreRoster {
             | StoreChange::Join { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Grant {
-                right: Right::CreateCircles,
+                right: Right::CreateCircles | Right::Listed,
                 ..
             }
             | StoreChange::Set(Setting::LimitCreators(_) | Setting::Format(_))

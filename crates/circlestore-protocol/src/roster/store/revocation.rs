@@ -63,7 +63,7 @@ impl StoreRoster {
             | StoreChange::Keeper { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Grant {
-                right: Right::CreateCircles,
+                right: Right::CreateCircles | Right::Listed,
                 ..
             }
             | StoreChange::Set(_)

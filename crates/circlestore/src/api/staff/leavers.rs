@@ -103,7 +103,7 @@ impl Planner<'_> {
         self.plan.renumbered = self.plan.invites.iter().filter_map(renumbered).collect();
     }
 
-    /// Another device may have had them in its listings, by their user ids.
+    /// A listing that the roster does not record may have had them: a non-admin's, or one from before format 8.
     fn note_never_listed(&mut self, leavers: &[&Enrolled]) {
         let removed = self.plan.circles.iter().flat_map(|it| &it.removed);
         let mut removed = BTreeSet::from_iter(removed.copied());

@@ -16,7 +16,7 @@ use std::{
 };
 
 pub use circlestore_protocol::Role;
-use circlestore_protocol::{CircleId, Code, Intent, Pass, UserId, WriteId};
+use circlestore_protocol::{CircleId, Code, Intent, Pass, Right, UserId, WriteId};
 
 use self::{
     names::label,
@@ -136,6 +136,11 @@ impl Device {
             }
             let invited = self.queue_invites(database, plan, &terms)?;
             self.queue_circles(database, plan, &invited)?;
+            // Each of these takes a round trip, so no change of access waits for them.
+            for &user in &plan.to_adopt {
+                let (right, granted) = (Right::Listed, true);
+                self.push_next_change(database, Intent::Grant { user, right, granted })?;
+            }
             let items = database.outbox().items().iter();
             let items = Vec::from_iter(items.skip(before).map(|it| it.id));
             if !items.is_empty() {

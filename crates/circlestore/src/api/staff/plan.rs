@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Intent, Position, PublicKeys, Rejection, Role, Rosters, StoreId,
-    UserId, limits,
+    Audience, CircleId, DeviceId, Intent, Position, PublicKeys, Rejection, Right, Role, Rosters,
+    StoreId, UserId, limits,
 };
 
 use super::{
@@ -42,6 +42,8 @@ pub struct Plan {
     pub(super) circles: Vec<CirclePlan>,
     /// The suspensions, reinstatements and revocations, in order.
     pub(super) store_changes: Vec<Intent>,
+    /// The users whom it lists by their user ids, and whom the roster does not yet show as listed.
+    pub(super) to_adopt: Vec<UserId>,
     /// The listed people who need a pass, each with that pass's keys.
     pub(super) passes: Vec<(String, UserId, PublicKeys)>,
     /// What the device is to remember once it is queued.
@@ -100,7 +102,7 @@ pub enum Remark {
     Uninvited,
     /// She is suspended, and not by this device's runs. She is put in no circle.
     Suspended,
-    /// She loses a circle, and stays in the store since this device has never seen her in a listing.
+    /// She loses a circle, and stays in the store since no listing is known to have had her.
     NeverListed,
     /// She has joined, and has yet to enter a circle with her pass.
     AwaitsPass,
@@ -199,6 +201,9 @@ impl Plan {
         for person in &enrolled {
             history.uninvited.remove(&person.id);
         }
+        for (user, name) in present::adopted(&rosters, &keyring) {
+            history.adopted.entry(user).or_insert(name);
+        }
         let mut planner = Planner {
             rosters: &rosters,
             operator,
@@ -220,6 +225,7 @@ impl Plan {
                 renumbered: Vec::new(),
                 circles: Vec::new(),
                 store_changes: Vec::new(),
+                to_adopt: Vec::new(),
                 passes: Vec::new(),
                 history,
                 rosters: Rosters::new(store),
@@ -292,7 +298,7 @@ impl<'a> Planner<'a> {
             self.people.insert(id, Person::Known(user));
             self.plan.summary.kept += 1;
             if !enrolled_users.contains(&user) {
-                self.plan.history.adopted.insert(user, name.clone());
+                self.adopt(user, name);
             }
             if let Some(known) = known.filter(|it| name_key(&it.name) != name_key(name)) {
                 self.renamed
@@ -306,6 +312,19 @@ impl<'a> Planner<'a> {
         match store.recipient_count() + self.plan.invites.len() > limits::STORE_PRINCIPALS {
             true => Err(Rejection::TooManyDevices.into()),
             false => Ok(()),
+        }
+    }
+
+    /// The roster can record that only by an admin, and once the user has joined. This device remembers it meanwhile.
+    fn adopt(&mut self, user: UserId, name: &str) {
+        self.plan.history.adopted.insert(user, name.to_owned());
+        let store = self.rosters.store();
+        if store.is_admin(self.operator)
+            && !self.is_fixed(user)
+            && self.is_present(user)
+            && (store.user(user)).is_some_and(|it| !it.has(Right::Listed, Rosters::NOW))
+        {
+            self.plan.to_adopt.push(user);
         }
     }
 

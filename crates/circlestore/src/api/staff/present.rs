@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Role, Rosters, UserId,
+    Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Right, Role, Rosters, UserId,
 };
 
 use super::{history::DirectoryHistory, names::Mark};
@@ -84,6 +84,18 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
         }
     }
     Ok(people)
+}
+
+/// The users whom some admin's listing has had by their user ids, with their names in the store.
+pub(super) fn adopted(rosters: &Rosters, keyring: &Keyring) -> Vec<(UserId, String)> {
+    let users = rosters.store().users();
+    let listed = users.filter(|(_, it)| it.has(Right::Listed, Rosters::NOW));
+    let named = listed.map(|(id, it)| {
+        let key = keyring.get(Audience::Store, it.name.0);
+        let label = key.and_then(|key| key.open_label(&it.name.1));
+        (id, label.map_or_else(|| id.to_string(), |it| it.name))
+    });
+    named.collect()
 }
 
 /// The people whose latest invite a person has revoked, by their ids.
