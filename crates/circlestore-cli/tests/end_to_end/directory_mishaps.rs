@@ -276,8 +276,37 @@ fn a_restored_folder_does_not_reinstate_a_leaver_whom_its_admin_has_revoked_sinc
         agency.ada.change(&["revoke", "Dan"]);
         copy_folder(&backup, &agency.ada.folder);
         agency.ada.sync();
-        assert_warns(&agency.apply(TEAMS, &["--force"]), "Dan (1) is suspended");
-        assert_eq!(dan.error(&["sync"]), "Suspended");
+        for _ in 0..2 {
+            assert_warns(&agency.apply(TEAMS, &["--force"]), "Dan (1) is suspended");
+            assert_eq!(dan.error(&["sync"]), "Suspended");
+        }
+    }
+}
+
+#[test]
+fn two_admins_revocations_of_a_runs_leaver_make_it_final_in_either_order() {
+    for stayers in ["2,Eve,,\n3,Fay,,\n", "2,Eve,,\n"] {
+        for is_runner_first in [true, false] {
+            let agency = Agency::new();
+            let bo = agency.ada.invite("Bo");
+            agency.ada.change(&["admin", "add", "Bo"]);
+            let reply = agency.apply("1,Dan,,\n2,Eve,,\n3,Fay,,\n", &[]);
+            let [dan, _] = ["1", "3"].map(|id| agency.join(&reply, id));
+            agency.apply(stayers, &["--revoke", "--force"]);
+            let mut admins = [&bo, &agency.ada];
+            admins.rotate_left(is_runner_first.into());
+            for admin in admins {
+                admin.sync();
+                // The first may have been enough, and she then finds no such user.
+                admin.run(&["revoke", "--destroy", "Dan"]);
+                admin.sync();
+            }
+            assert_eq!(
+                dan.ok(&["sync"])["revoked"],
+                true,
+                "{stayers} {is_runner_first}"
+            );
+        }
     }
 }
 

@@ -24,6 +24,8 @@ pub(super) struct DirectoryHistory {
     /// The leavers whom a run has suspended, or whose invites it has cancelled, with the time in Unix milliseconds.
     /// A run takes back only that, and never what a person has decided.
     pub shut_out: BTreeMap<UserId, u64>,
+    /// The sorted users of each open suspension that a run has made. Any other may be a person's, even on this device.
+    pub suspensions: BTreeSet<Vec<UserId>>,
     /// The people whose invites a person has revoked, by their ids. Later the roster shows only an expired invite.
     pub uninvited: BTreeMap<String, UserId>,
     /// Those whom a revocation has named since the last run, before they had joined.
@@ -44,8 +46,8 @@ impl DirectoryHistory {
 
 /// A person has revoked these users, so no run may reinstate them, even if a run had suspended them first.
 ///
-/// Returns any device of theirs that the revocation must also name. It would otherwise repeat the run's suspension
-/// and not be logged, so a backup of this folder could never learn of it.
+/// Returns a device of theirs for the revocation to name, if it would otherwise repeat a run's suspension and not be
+/// logged. A backup of this folder could then never learn of it. A second admin's revocation still matches the run's.
 pub(in crate::api) fn note_revoked_by_a_person(
     database: &Database,
     store: &StoreRoster,
@@ -58,6 +60,10 @@ pub(in crate::api) fn note_revoked_by_a_person(
         return Ok(Vec::new());
     }
     history.save(database)?;
+    let sorted = Vec::from_iter(BTreeSet::from_iter(users.iter().copied()));
+    if !history.suspensions.contains(&sorted) {
+        return Ok(Vec::new());
+    }
     // Another admin's proposal holds them already, and only the same motion consents to it.
     let motion = Motion::of(&StoreChange::Revoke {
         users: users.to_vec(),

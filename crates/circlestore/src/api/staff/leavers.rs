@@ -13,7 +13,7 @@ use super::{
     present::Enrolled,
 };
 
-impl Planner<'_> {
+impl<'a> Planner<'a> {
     /// Ends this device's suspensions of people who are listed again.
     pub fn reinstate_listed(&mut self) {
         let (rosters, store) = (self.rosters, self.rosters.store());
@@ -24,11 +24,12 @@ impl Planner<'_> {
             named.contains(user) || store.user(*user).is_none() && !rosters.is_invited(*user)
         });
 
-        let is_ours = |device| store.first_id(device) == store.first_id(self.device);
-        // A run names only users. A proposal that names a device is a person's, even on this device.
-        let may_be_a_runs = |position| proposals.iter().any(|(it, _)| *it == position);
-        let (ours, others): (Vec<_>, Vec<_>) = (store.consent().proposals().iter())
-            .partition(|it| is_ours(it.device) && may_be_a_runs(it.position));
+        let own = self.own_proposals();
+        let made = &mut self.plan.history.suspensions;
+        made.retain(|users| own.values().any(|it| it == users));
+        let is_a_runs = |position| own.get(&position).is_some_and(|it| made.contains(*it));
+        let (ours, others): (Vec<_>, Vec<_>) =
+            (store.consent().proposals().iter()).partition(|it| is_a_runs(it.position));
         let held_by_others = others.iter().flat_map(|it| store.suspended_by(it.position));
         let held_by_others = BTreeSet::from_iter(held_by_others);
         let is_held_by_others = |user| {
@@ -54,7 +55,7 @@ impl Planner<'_> {
                 continue;
             }
             // A proposal ends as a whole, so the others are suspended again first.
-            self.plan.store_changes.extend(suspension(still_out));
+            self.suspend(still_out);
             self.plan.store_changes.push(Intent::Retract(proposal));
             returning.extend(back);
         }
@@ -149,8 +150,11 @@ impl Planner<'_> {
                 false => to_suspend.push(user),
             }
         }
-        self.plan.store_changes.extend(suspension(to_suspend));
+        self.suspend(to_suspend);
         if !to_revoke.is_empty() {
+            // It is sent as a suspension if it needs consent, or a relay finds that it would erase a circle.
+            to_revoke.sort();
+            self.plan.history.suspensions.insert(to_revoke.clone());
             self.plan.store_changes.push(Intent::RevokeLineage {
                 users: to_revoke,
                 devices: Vec::new(),
@@ -159,6 +163,29 @@ impl Planner<'_> {
         }
         self.make_final(&due);
         losers
+    }
+
+    /// This device's open proposals to revoke whole users.
+    fn own_proposals(&self) -> BTreeMap<Position, &'a [UserId]> {
+        let store = self.rosters.store();
+        let mut own = BTreeMap::from_iter(proposals_of(self.rosters, self.operator));
+        for proposal in store.consent().proposals() {
+            if store.first_id(proposal.device) != store.first_id(self.device) {
+                own.remove(&proposal.position);
+            }
+        }
+        own
+    }
+
+    fn suspend(&mut self, mut users: Vec<UserId>) {
+        users.sort();
+        // A repeat would not be logged, and must not make a person's suspension pass for a run's.
+        if users.is_empty() || self.own_proposals().values().any(|it| *it == users) {
+            return;
+        }
+        self.plan.history.suspensions.insert(users.clone());
+        let devices = Vec::new();
+        (self.plan.store_changes).push(Intent::Propose(Motion::Revoke { users, devices }));
     }
 
     /// Revokes suspended leavers for good, unless that needs consent, erases a circle or hands one to the operator.
@@ -200,10 +227,4 @@ fn proposals_of(rosters: &Rosters, admin: UserId) -> Vec<(Position, &[UserId])> 
         _ => None,
     });
     revocations.collect()
-}
-
-fn suspension(mut users: Vec<UserId>) -> Option<Intent> {
-    users.sort();
-    let devices = Vec::new();
-    (!users.is_empty()).then_some(Intent::Propose(Motion::Revoke { users, devices }))
 }
