@@ -279,7 +279,9 @@ impl Import {
             rows.enforce_uniques().map_err(super::load::blame)?;
         }
         rows.forget_changes(audience, through)?;
-        crate::state::recent_changes::note_unknown(rows.connection(), audience, through)?;
+        if self.load.has_full_checkpoint() {
+            crate::state::recent_changes::note_unknown(rows.connection(), audience, through)?;
+        }
         rows.note_unrecorded(audience)?;
         if (mode, audience) == (ImportMode::Install, Audience::Store) {
             rows.set_installing(false)?;

@@ -13,7 +13,7 @@ use crate::{
     fold::check_value,
     order::SortKey,
     schema::{LATEST, Reference, Table, TableId},
-    state::{edit::RowEdit, tables::Tables},
+    state::{edit::RowEdit, recent_changes::key_hash, tables::Tables},
     value::{Row, pack},
 };
 
@@ -97,6 +97,11 @@ impl SectionLoader {
         let mut row = tables.catalog().blank_row(table, self.audience);
         set_values(table, &mut row, first)?;
         let key = |row: &Row| SortKey::new(table.sort_columns(), row);
+        // Even if the row ends as it began, a write may have changed it from what it was in between.
+        if !is_full {
+            let hash = std::iter::once_with(|| key_hash(table.id, &key(&row)));
+            (target.recent_changes()).note((self.audience, self.through), hash);
+        }
         let old = match is_full {
             true => None,
             false => self.indexes.row(tables, table, &row)?,

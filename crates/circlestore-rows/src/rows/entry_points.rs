@@ -32,6 +32,7 @@ use crate::{
         digest::{self, Digests},
         formats,
         index_edits::UnsortedEdits,
+        recent_changes::RecentChanges,
         reference_history,
         tables::Tables,
     },
@@ -688,6 +689,7 @@ impl Rows {
             tables: Tables::new(&self.connection, &self.catalog),
             digests: &mut self.digests,
             index_edits: &mut self.index_edits,
+            recent: &mut self.changes.recent,
         }
     }
 
@@ -707,6 +709,7 @@ pub(crate) struct LoadTarget<'a> {
     tables: Tables<'a>,
     digests: &'a mut Digests,
     index_edits: &'a mut UnsortedEdits,
+    recent: &'a mut RecentChanges,
 }
 
 impl<'a> LoadTarget<'a> {
@@ -722,6 +725,10 @@ impl<'a> LoadTarget<'a> {
             digest: self.digests.of(audience),
             at,
         }
+    }
+
+    pub(crate) fn recent_changes(&mut self) -> &mut RecentChanges {
+        self.recent
     }
 
     pub(crate) fn index_edits(&mut self) -> &mut UnsortedEdits {

@@ -1,7 +1,7 @@
 //! Exports and imports, one behaviour at a time.
 
 use circlestore_protocol::{Audience, Position, SequenceNumbers};
-use circlestore_rows::{Export, ImportMode, ImportStep, MissingWrites, Overlap, Value};
+use circlestore_rows::{Export, ImportMode, ImportStep, LooseRow, MissingWrites, Overlap, Value};
 
 use crate::{
     device::{A, B, Device, LARKSPUR, larkspur},
@@ -407,4 +407,49 @@ fn full_and_delta_checkpoints_tell_what_has_been_restored() {
         let covers = |write| changes.covers(STORE, (author, write)).unwrap();
         assert_eq!([3, 4].map(covers), [true, false]);
     }
+}
+
+#[test]
+fn a_device_that_loads_a_delta_checkpoint_knows_which_rows_it_has_left_alone() {
+    let mut device = Device::new("CREATE TABLE bed (id TEXT PRIMARY KEY, patient)", &[]);
+    device.write("INSERT INTO bed VALUES ('same', 0), ('changed', 0), ('set back', 0)");
+    let (full, from) = (device.publish(STORE, None), device.position);
+    device.write("UPDATE bed SET patient = 1 WHERE id <> 'same'");
+    device.write(
+        "UPDATE bed SET patient = 0 WHERE id = 'set back'; INSERT INTO bed VALUES ('new', 0)",
+    );
+
+    let mut loader = Device::blank(&[]);
+    loader.load(&full, ImportMode::Install).unwrap();
+    (loader.load(
+        &device.publish(STORE, Some(from)),
+        ImportMode::Advance(from),
+    ))
+    .unwrap();
+    loader.commit();
+    assert!(
+        loader
+            .rows
+            .changed_after(STORE, Position::START)
+            .unwrap()
+            .is_none()
+    );
+    let changed = loader
+        .rows
+        .changed_after(STORE, from)
+        .unwrap()
+        .expect("it is not known");
+    let is_left_alone = |id| {
+        let row = LooseRow {
+            audience: STORE,
+            position: from,
+            table: "bed".into(),
+            content: format!(r#"{{"id": "{id}", "patient": 0}}"#),
+        };
+        changed.lack(&row).unwrap()
+    };
+    assert_eq!(
+        ["same", "changed", "set back", "new"].map(is_left_alone),
+        [true, false, false, false]
+    );
 }
