@@ -12,4 +12,4 @@ Status: fixed.
 
 **Test.** `attacks/voided_rows/once.rs`, and `full_and_delta_checkpoints_tell_what_has_been_restored`.
 
-**Cost.** A field in format 8, and about 50 bytes of state for each restored row, for good. A restore goes out only once its device is current. A migration that computes new keys between the restore and the author's return hides the marks, and she is then stopped only by the row itself or by the record of its delete.
+**Cost.** A field in format 8, and about 50 bytes of state for each restored row, for good. A restore goes out only once its device is current. A mark has a short hash of its change, by which a member can confirm a guess of the whole row. A migration that computes new keys hides the marks, but the author's write then loses as `SchemaChanged`.

@@ -79,6 +79,21 @@ fn a_correction_to_a_restored_row_outlasts_its_authors_upsert_and_update() {
 }
 
 #[test]
+fn a_restored_row_is_not_merged_into_although_a_migration_has_given_it_another_key() {
+    const MIGRATION: &str = "CREATE TABLE new ( /* merge: upsert */ id TEXT PRIMARY KEY, body TEXT);
+        INSERT INTO new SELECT upper(id), body FROM setting; DROP TABLE setting; ALTER TABLE new RENAME TO setting";
+    let lost = ["INSERT INTO setting VALUES ('dose', '5')"];
+    let (mut stage, [ada, ben, cleo], store) = after_losing(false, &lost);
+    restore_all(&mut stage, &ben, store);
+    ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
+    stage.sync(&[&ada]);
+    run(&ada, "UPDATE setting SET body = '2'");
+    stage.sync(&[&ada, &cleo, &ada]);
+    assert_eq!(texts(&ada, "SELECT id || body FROM setting"), ["DOSE2"]);
+    assert_eq!(texts(&ada, CONFLICTS), ["SchemaChanged"]);
+}
+
+#[test]
 fn a_row_that_was_restored_in_its_last_place_does_not_come_back_in_its_first() {
     let lost = [
         NEW_BED,
