@@ -521,3 +521,95 @@ fn a_search_follows_an_early_exit_that_also_reads_old_or_fails_by_name() {
         }
     }
 }
+
+#[test]
+fn a_search_under_a_condition_that_reads_old_agrees_with_sqlite_or_fails_by_name() {
+    const ENTRY: &str = "VALUES (new.id, new.body)";
+    const PUBLISH: &str = "UPDATE note SET state = 1 WHERE id = 1";
+    const EDIT: &str = "UPDATE note SET body = 'red fox', state = id";
+    let mut wrong = Vec::new();
+    for (when, entry, update, must_answer) in [
+        ("new.state = 1 OR old.state = 1", ENTRY, PUBLISH, false),
+        ("(old.state, new.state) = (0, 1)", ENTRY, PUBLISH, false),
+        (
+            "iif(new.state = 1, old.state <> 1, 0)",
+            ENTRY,
+            PUBLISH,
+            false,
+        ),
+        (
+            "(old.state = 0 AND new.state = 1) IS TRUE",
+            ENTRY,
+            PUBLISH,
+            false,
+        ),
+        ("old.state < new.state", ENTRY, PUBLISH, false),
+        ("old.state = 1", ENTRY, PUBLISH, false),
+        ("old.state = 1 AND new.body <> ''", ENTRY, PUBLISH, false),
+        (
+            "old.state = 1 AND (new.state = 1 OR new.id > 0)",
+            ENTRY,
+            PUBLISH,
+            false,
+        ),
+        (
+            "NOT (old.state <> 0 OR new.state <> 1)",
+            ENTRY,
+            PUBLISH,
+            true,
+        ),
+        (
+            "old.state < new.state AND new.state BETWEEN 1 AND 2",
+            ENTRY,
+            PUBLISH,
+            true,
+        ),
+        (
+            "CASE WHEN old.state = new.state OR 0 THEN 0 ELSE 1 END AND new.state = 1",
+            ENTRY,
+            PUBLISH,
+            true,
+        ),
+        (
+            "new.state = 1 OR old.state = 1",
+            "SELECT new.id, new.body WHERE new.state = 1",
+            PUBLISH,
+            true,
+        ),
+        ("new.state > 0 OR old.state > 0", ENTRY, EDIT, true),
+        ("new.body IS NOT old.body COLLATE BINARY", ENTRY, EDIT, true),
+        (
+            "(OLD.body, OLD.state) IS DISTINCT FROM (new.body, new.state)",
+            ENTRY,
+            EDIT,
+            true,
+        ),
+        (
+            "coalesce(old.body,'') <> coalesce(new.body,'') OR CASE WHEN old.state = new.state THEN 0 ELSE 1 END",
+            ENTRY,
+            EDIT,
+            true,
+        ),
+    ] {
+        for index in ["body", "body, content = note, content_rowid = id"] {
+            let schema = format!(
+                "CREATE TABLE note (id INTEGER PRIMARY KEY, body TEXT, state); CREATE VIRTUAL TABLE fts USING fts5({index});
+                 CREATE TRIGGER shown AFTER UPDATE ON note WHEN {when} BEGIN INSERT INTO fts (rowid, body) {entry}; END;"
+            );
+            let write = format!("INSERT INTO note VALUES (1, 'fox', 0), (2, 'fox', 0); {update}");
+            let plain = rusqlite::Connection::open_in_memory().unwrap();
+            plain.execute_batch(&format!("{schema} {write}")).unwrap();
+            let search = "SELECT coalesce(group_concat(rowid), 'none') FROM fts('fox')";
+            let wanted: String = plain.query_one(search, [], |row| row.get(0)).unwrap();
+            let mut device = Device::new(&schema, &[]);
+            device.write(&write);
+            device.commit();
+            let is_right = match device.rows.query(search, &[]) {
+                Ok(_) => device.read(search) == [wanted],
+                Err(error) => error.name() == "CheckFailed" && !must_answer,
+            };
+            wrong.extend((!is_right).then_some((when, index)));
+        }
+    }
+    assert_eq!(wrong, []);
+}

@@ -11,7 +11,7 @@ use super::{
     declaration::DeclaredSearch,
     from_row, is_mentioned,
     own_row::selects_own_row,
-    surroundings::{Surroundings, calls, without_changes},
+    surroundings::{Surroundings, calls},
 };
 use crate::schema::{
     ColumnId, ROWID, Rowid, Table, TableId,
@@ -22,6 +22,8 @@ use crate::schema::{
     rewrite::{Insert, Replacements},
     trigger,
 };
+
+const FAILURE: &str = "json('the trigger cannot be repeated')";
 
 pub(in crate::schema) fn plans(draft: &DeclaredSchema) -> Vec<SearchPlan> {
     draft.searches.iter().map(|it| plan(draft, it)).collect()
@@ -268,8 +270,7 @@ fn from_insert(
         && copies_the_row((search, table), &columns, insert.rows)
     {
         let mut feed = from_content(draft, search, content, search.content_rowid());
-        let is_conditional = !surroundings.requirements().is_empty();
-        if is_conditional || !surroundings.can_be_repeated(insert.rows) {
+        if surroundings.is_conditional() || !surroundings.can_be_repeated(insert.rows) {
             let values = feed
                 .columns
                 .iter()
@@ -362,10 +363,7 @@ fn follow_trigger(
 /// A query that fails on every row, so that a search fails by name instead of giving another answer than SQLite's.
 fn failing(table: &Table) -> TriggeredQuery {
     TriggeredQuery {
-        select: format!(
-            "SELECT json('the trigger cannot be repeated') {}",
-            from_row(table)
-        ),
+        select: format!("SELECT {FAILURE} {}", from_row(table)),
         on_taken: OnTaken::Fail,
     }
 }
@@ -420,24 +418,21 @@ fn as_triggered(
         let text = with_rows_number(text);
         with_new_replaced(SchemaSource::new(&text).whole(), &mut stand_in)
     };
-    let (rows, mut condition) = (over_the_row(rows), "1".to_owned());
-    if let Some(when) = surroundings.condition {
-        condition = without_changes(when, true, &mut over_the_row);
-    }
-    for exit in surroundings.exits() {
-        condition += &format!(
-            " AND ({}) IS NOT TRUE",
-            without_changes(exit, false, &mut over_the_row)
-        );
+    let (rows, condition) = (over_the_row(rows), surroundings.whole_condition());
+    let may_hold = condition.sql(true, &mut over_the_row);
+    let mut replaces = u8::from(on_taken == OnTaken::Replace).to_string();
+    // As an argument, this fails only for a row that would have an entry.
+    if condition.depends_on_the_past() {
+        let holds = condition.sql(false, &mut over_the_row);
+        replaces = format!("CASE WHEN {holds} THEN {replaces} ELSE {FAILURE} END");
     }
     let columns = Vec::from_iter((0..feed.columns.len()).map(|it| format!("c{it}"))).join(", ");
     let rowid = feed
         .rowid_place()
         .map_or("NULL".into(), |it| it.to_string());
     let select = format!(
-        "SELECT (WITH circlestore_entry ({columns}) AS ({rows}) SELECT {GATHER}({rowid}, {}, {columns}) FROM circlestore_entry) \
-         FROM (SELECT {} {}) WHERE ({condition})",
-        u8::from(on_taken == OnTaken::Replace),
+        "SELECT (WITH circlestore_entry ({columns}) AS ({rows}) SELECT {GATHER}({rowid}, {replaces}, {columns}) FROM circlestore_entry) \
+         FROM (SELECT {} {}) WHERE ({may_hold})",
         values.join(", "),
         from_row(table),
     );

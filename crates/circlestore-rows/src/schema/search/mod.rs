@@ -3,6 +3,7 @@
 //! No write carries an index's entries, and the checker never asks SQLite to create one, since
 //! builds differ in their FTS modules and tokenizers. So an index decides no verdict.
 //!
+//! - `condition` tells what a trigger's condition says of a row, where there is no `old`.
 //! - `declaration` reads `CREATE VIRTUAL TABLE`.
 //! - `feeds` works out which queries over synced tables give an index its entries.
 //! - `own_row` tells whether a trigger's query reads no other row of the trigger's table.
@@ -10,6 +11,7 @@
 //! - `surroundings` reads what else in a trigger decides its entry.
 //! - `writes` replaces the statements by which the app and its triggers would write to an index.
 
+mod condition;
 pub(super) mod declaration;
 pub(super) mod feeds;
 mod own_row;

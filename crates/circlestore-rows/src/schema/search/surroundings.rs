@@ -5,7 +5,7 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::feeds::qualified_by;
+use super::condition::{Condition, Wanted, reads, tests_only_for_change};
 use crate::schema::parse::statement::Statement;
 
 /// The part of a trigger that comes before one of its statements.
@@ -14,65 +14,6 @@ pub(super) struct Surroundings<'a> {
     pub(super) is_after_insert: bool,
     pub(super) condition: Option<Statement<'a>>,
     pub(super) earlier: &'a [Statement<'a>],
-}
-
-/// The conditions that an `OR` or else an `AND` joins, or the one that follows a `NOT`, with that word. `None` if it cannot be split.
-fn operands_of(condition: Statement<'_>) -> Option<(&'static str, Vec<Statement<'_>>)> {
-    if condition.is(0, TK_LP)
-        && condition.parenthesised().tokens.len() + 2 == condition.tokens.len()
-    {
-        return operands_of(condition.parenthesised());
-    }
-    let has = |kind| condition.outermost(kind).next().is_some();
-    if [TK_BETWEEN, TK_CASE, TK_SELECT].into_iter().any(has) {
-        return None;
-    }
-    let joins = [(TK_OR, "OR"), (TK_AND, "AND")];
-    let Some((kind, word)) = joins.into_iter().find(|it| has(it.0)) else {
-        return (condition.is(0, TK_NOT)).then(|| ("NOT", vec![condition.after(0)]));
-    };
-    let (mut start, ends) = (0, condition.outermost(kind).chain([condition.tokens.len()]));
-    let operands = ends.map(|end| condition.slice(std::mem::replace(&mut start, end + 1)..end));
-    Some((word, operands.collect()))
-}
-
-/// The parts of a condition that cannot be split.
-fn terms_of(condition: Statement<'_>) -> Vec<Statement<'_>> {
-    match operands_of(condition) {
-        Some((_, operands)) => operands.into_iter().flat_map(terms_of).collect(),
-        None => vec![condition],
-    }
-}
-
-/// The condition with each term that reads `old` taken as `assumed`, and each other as `spell` gives it.
-pub(super) fn without_changes(
-    condition: Statement,
-    assumed: bool,
-    spell: &mut impl FnMut(Statement) -> String,
-) -> String {
-    match operands_of(condition) {
-        Some(("NOT", operand)) => format!("(NOT {})", without_changes(operand[0], !assumed, spell)),
-        Some((word, operands)) => {
-            let operands = operands
-                .into_iter()
-                .map(|it| without_changes(it, assumed, spell));
-            format!("({})", Vec::from_iter(operands).join(&format!(" {word} ")))
-        }
-        None if qualified_by(condition, "old").next().is_some() => u8::from(assumed).to_string(),
-        None => format!("({})", spell(condition)),
-    }
-}
-
-/// Whether a term that is about a change may also ask something of the new row alone.
-fn hides_a_requirement(term: Statement) -> bool {
-    let [old, new] = ["old", "new"].map(|it| qualified_by(term, it).count());
-    let is_compound = [TK_AND, TK_OR, TK_CASE]
-        .into_iter()
-        .any(|it| term.find(it).is_some());
-    let has_a_constant = [TK_STRING, TK_INTEGER]
-        .into_iter()
-        .any(|it| term.outermost(it).next().is_some());
-    old > 0 && is_compound && (new > old || new > 0 && has_a_constant)
 }
 
 fn ignores(text: Statement) -> bool {
@@ -100,22 +41,25 @@ pub(super) fn calls(text: Statement, function: &str) -> impl Iterator<Item = usi
 }
 
 impl<'a> Surroundings<'a> {
-    /// The terms of the trigger's `WHEN`, and of its [exits](Self::exits).
-    fn terms(&self) -> impl Iterator<Item = Statement<'a>> {
-        (self.condition.into_iter().chain(self.exits())).flat_map(terms_of)
-    }
-
-    /// Those that ask something of the row. A term that reads `old` is about a change.
-    pub(super) fn requirements(&self) -> Vec<Statement<'a>> {
-        (self.terms())
-            .filter(|it| qualified_by(*it, "old").next().is_none())
-            .collect()
-    }
-
-    /// The conditions on which the trigger ends early.
-    pub(super) fn exits(&self) -> impl Iterator<Item = Statement<'a>> {
+    /// The trigger's `WHEN` is true, and it has not ended early.
+    pub(super) fn whole_condition(&self) -> Condition<'a> {
+        let wanted = |value, or_null| Wanted { value, or_null };
+        let when = (self.condition).map(|it| Condition::of(it, wanted(true, false)));
         let exits = self.earlier.iter().filter(|it| ignores(**it));
-        exits.filter_map(|it| exit_of(*it))
+        let exits = exits.filter_map(|it| Some(Condition::of(exit_of(*it)?, wanted(false, true))));
+        Condition::All(when.into_iter().chain(exits).collect())
+    }
+
+    /// Whether some rows may have no entry.
+    pub(super) fn is_conditional(&self) -> bool {
+        !(self.whole_condition().terms().into_iter()).all(tests_only_for_change)
+    }
+
+    /// The terms that a device evaluates.
+    pub(super) fn requirements(&self) -> Vec<Statement<'a>> {
+        let mut terms = self.whole_condition().terms();
+        terms.retain(|it| !reads(*it, "old"));
+        terms
     }
 
     /// Whether `last_insert_rowid()` is still that of the trigger's row.
@@ -132,7 +76,6 @@ impl<'a> Surroundings<'a> {
                 .any(|it| calls(*it, function).next().is_some())
         };
         !uses("changes")
-            && !self.terms().any(hides_a_requirement)
             && !uses("total_changes")
             && (self.has_its_rows_number() || !uses("last_insert_rowid"))
             && self
