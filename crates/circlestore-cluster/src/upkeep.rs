@@ -57,6 +57,8 @@ enum Outcome {
     Level,
     FarBehind,
     Failed,
+    /// It failed, and may only have been too slow.
+    Unsent,
 }
 
 impl Upkeep {
@@ -167,7 +169,7 @@ impl Upkeep {
             }
             let is_own = roll.archiver(*store) == Some(&self.holder.address);
             let pause = match one.last_outcome {
-                Outcome::Failed => RETRY_AFTER,
+                Outcome::Failed | Outcome::Unsent => RETRY_AFTER,
                 Outcome::Level if !is_own => STAND_IN_EVERY,
                 Outcome::Level | Outcome::FarBehind => Duration::ZERO,
             };
@@ -180,7 +182,10 @@ impl Upkeep {
 
     /// Returns whether any of the stores is still far behind.
     async fn archive_group(&self, group: &mut [&mut Tended]) -> bool {
-        let _place = self.archiving.acquire().await;
+        // Rounds that share a slow link can all run out of time, so one that is repeated has the link to itself.
+        let is_repeated = group.iter().any(|it| it.last_outcome == Outcome::Unsent);
+        let places = if is_repeated { ARCHIVING_AT_ONCE } else { 1 };
+        let _places = self.archiving.acquire_many(places as u32).await;
         let mut archivers = Vec::from_iter(group.iter_mut().map(|it| &mut it.archiver));
         match Archiver::round_together(&mut archivers, &self.logs).await {
             Ok(outcomes) => {
@@ -245,12 +250,15 @@ impl Tended {
             Ok(true) => Outcome::FarBehind,
             Ok(false) => Outcome::Level,
             Err(fault) => {
-                if self.last_outcome != Outcome::Failed {
+                if matches!(self.last_outcome, Outcome::Level | Outcome::FarBehind) {
                     let store = self.archiver.store();
                     tracing::warn!(%store, %fault, "cannot archive, so the tail grows");
                 }
                 logs.metrics.failed_archivings.inc();
-                Outcome::Failed
+                match fault {
+                    Fault::Silent | Fault::NotPrimary | Fault::Postgres(_) => Outcome::Unsent,
+                    _ => Outcome::Failed,
+                }
             }
         };
     }

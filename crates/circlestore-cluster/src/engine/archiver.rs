@@ -70,7 +70,8 @@ impl Archiver {
         let reads = archivers
             .iter()
             .map(|it| next_page(logs, it.store, before[&it.store], page_bytes));
-        let pages = join_all(Vec::from_iter(reads)).await;
+        let mut pages = join_all(Vec::from_iter(reads)).await;
+        fit_into_a_round(pages.iter_mut().flatten());
         for (addition, page) in additions.iter_mut().zip(&pages) {
             addition.1 = page.as_ref().map_or(&[], |(batch, _)| batch);
         }
@@ -117,6 +118,20 @@ impl Archiver {
             logs.tail.trim(self.store, through).await?;
         }
         Ok(())
+    }
+}
+
+/// A page has at least one whole batch, however small its share. Those that do not fit wait for rounds of their own.
+fn fit_into_a_round<'a>(pages: impl Iterator<Item = &'a mut (Batch, bool)>) {
+    let mut taken = 0;
+    for (batch, is_behind) in pages.filter(|(batch, _)| !batch.is_empty()) {
+        let bytes: usize = batch.iter().map(|it| it.bytes()).sum();
+        if taken == 0 || taken + bytes <= PAGE_BYTES {
+            taken += bytes;
+        } else {
+            *batch = Batch::new();
+            *is_behind = true;
+        }
     }
 }
 
