@@ -5,7 +5,9 @@ use std::{cell::Cell, collections::BTreeMap, path::PathBuf, time::Duration};
 use circlestore::Value;
 use circlestore_cluster::{ClusterStorage, Clustered};
 use circlestore_protocol::StoreId;
-use circlestore_relay::engine::{Engine, OperatedFolder, Restriction, Restrictions, StoreSize};
+use circlestore_relay::engine::{
+    Engine, OperatedFolder, Restriction, Restrictions, StoreSize, Trimming,
+};
 use clap::ArgGroup;
 use indicatif::DecimalBytes;
 use serde_json::json;
@@ -127,7 +129,8 @@ async fn restrict(
         folder.restrict(store, |it| checked(has_log, it))?
     } else {
         let cluster = Clustered::connect_checked(&logs.storage).await?;
-        let has_log = cluster.head(store).await? != Default::default();
+        let has_log = cluster.head(store).await? != Default::default()
+            || cluster.trim_points(store, 0).await?.is_some();
         let restriction = cluster.restrict(store, |it| checked(has_log, it)).await?;
         let _ = tokio::time::timeout(COPY_WITHIN, cluster.copy_restrictions()).await;
         restriction

@@ -15,6 +15,7 @@ use circlestore_protocol::StoreId;
 use circlestore_relay::{
     TransferError,
     engine::{Embedded, Engine, is_a_url},
+    is_partly_copied,
     record::Tip,
 };
 use clap::{
@@ -189,7 +190,9 @@ async fn move_deletions(source: &Embedded, cluster: &Clustered) -> Result<()> {
     let restrictions = (source.restrictions().await).map_err(TransferError::Source)?;
     let archived = cluster.archived_stores().await?;
     for (store, restriction) in restrictions.all().filter(|(_, it)| it.is_deleted) {
-        if archived.contains(&store) || cluster.head(store).await? != Tip::default() {
+        let has_a_log = archived.contains(&store) || cluster.head(store).await? != Tip::default();
+        // What an earlier try has copied was never served.
+        if has_a_log && !is_partly_copied(store, cluster).await? {
             tracing::warn!(%store, "the store was deleted on the old relay, and stays as it is in the cluster");
         } else {
             cluster.restrict(store, |it| *it = restriction).await?;

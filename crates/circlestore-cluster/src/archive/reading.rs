@@ -80,6 +80,16 @@ impl Archive {
         .await
     }
 
+    /// The stores that have trim points on some node, as any has that a copy has begun.
+    pub async fn stores_with_trim_points(&self) -> Result<Vec<StoreId>, Fault> {
+        let store = |row: &Row| Ok(StoreId(array_in(row, 0)?));
+        self.on_any(PACE, |node| async move {
+            let rows = node.query("SELECT store FROM trim_points", &[]).await?;
+            rows.iter().map(store).collect()
+        })
+        .await
+    }
+
     /// What a store takes here. It scans the store's records.
     pub async fn size(&self, at_least: AtLeast) -> Result<StoreSize, Fault> {
         let rows = self.look(at_least, SIZE, &[&&at_least.store.0[..]]).await?;

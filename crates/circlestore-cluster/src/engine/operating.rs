@@ -1,6 +1,9 @@
 //! What an operator sees and changes in a cluster. The restrictions are one value in etcd.
 
-use std::{collections::BTreeMap, sync::atomic::Ordering};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
+};
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::{EngineError, Restriction, Restrictions, StoreSize};
@@ -20,7 +23,10 @@ impl Clustered {
     /// What each store takes in the archive, which lacks the last moments of its log.
     pub async fn sizes(&self) -> Result<BTreeMap<StoreId, StoreSize>, EngineError> {
         let mut sizes = BTreeMap::new();
-        for store in self.logs.tail.stores().await? {
+        let mut stores = BTreeSet::from_iter(self.logs.tail.stores().await?);
+        // A copy that was given up may have no record.
+        stores.extend(self.logs.archive.stores_with_trim_points().await?);
+        for store in stores {
             let latest = self.logs.latest(store).await?;
             let size = match self.logs.archive.size(latest).await {
                 // A store whose last changes are lost must not hide the others.

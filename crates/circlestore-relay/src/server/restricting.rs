@@ -94,12 +94,13 @@ async fn erase_deleted_stores(hub: &Hub) {
 }
 
 async fn erase_each(engine: &dyn Engine, deleted: &[StoreId]) -> Result<(), EngineError> {
-    let mut outcome = Ok(());
-    for store in engine.stores().await? {
-        // It may have been erased, reinstated and restored since that list was read.
-        if deleted.binary_search(&store).is_ok()
-            && engine.restrictions().await?.of(store).is_deleted
-        {
+    let (mut outcome, listed) = (Ok(()), engine.stores().await?);
+    for &store in deleted {
+        // A copy that was given up may have left chunks and no record. It began with the trim points.
+        let is_kept = listed.binary_search(&store).is_ok()
+            || !matches!(engine.trim_points(store, 0).await, Ok(None));
+        // It may have been erased, reinstated and restored since it was seen to be deleted.
+        if is_kept && engine.restrictions().await?.of(store).is_deleted {
             tracing::info!(%store, "erasing a deleted store");
             outcome = outcome.and(engine.forget(store).await);
         }

@@ -173,6 +173,11 @@ pub(super) fn sizes(
     let range = only.map_or([[0; 16], [u8::MAX; 16]], |store| [store.0; 2]);
     let mut sizes = tables::log_sizes(&tables::connect_reader(&folder.join(DATABASE))?, range)?;
     let chunks = tables::connect_reader(&folder.join(CHUNK_STORE))?;
+    // A copy that was given up may have no record.
+    let mut begun = chunks.prepare("SELECT store FROM trim_points WHERE store BETWEEN ? AND ?")?;
+    for store in begun.query_map(range, |row| row.get(0))? {
+        sizes.entry(StoreId(store?)).or_default();
+    }
     let mut sum = chunks.prepare("SELECT coalesce(sum(length), 0) FROM uploads WHERE store = ?")?;
     for (store, size) in &mut sizes {
         size.checkpoint_bytes = sum.query_one([store.0], |row| row.get::<_, i64>(0))? as u64;
