@@ -1,6 +1,6 @@
 # K81: a write is saved after its store was suspended
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** a reading of the design of restrictions.
 
@@ -12,8 +12,8 @@ Status: partly fixed.
 A cluster keeps the restrictions in etcd, which every write needs anyway, so an outage of PostgreSQL holds no write.
 Having each relay confirm the change was weighed. A dead relay would hold the command up, so that needs the same limit of time.
 
-A quota also needs a measurement, which a relay makes within a second of opening the store. Holding writes until then would stop a store with a quota while PostgreSQL has no primary, so it was not built.
+A quota also needs a measurement. [procedures-8](procedures-8-a-full-store-takes-writes-after-a-restart.md) has writes wait for it.
 
-**Test.** `no_write_is_saved_once_the_command_that_suspends_its_store_has_ended` and `a_relay_that_cannot_read_the_restrictions_saves_no_write_until_it_can`. What remains is `open-bugs/known/known-81-…`, an expected failure.
+**Test.** `no_write_is_saved_once_the_command_that_suspends_its_store_has_ended` and `a_relay_that_cannot_read_the_restrictions_saves_no_write_until_it_can`.
 
 **Cost.** `suspend` and `quota` take 3 s. After an outage of etcd that has lasted over 2 s, a write may wait for the next read, which begins within 200 ms. Damage to one relay's file of restrictions now holds its writes, as it already stopped its start.

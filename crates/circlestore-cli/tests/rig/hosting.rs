@@ -55,6 +55,8 @@ pub fn suspend_and_fill_a_store(urls: &str, logs: &[String], mut restart_relays:
     });
     assert!(listed[0]["store"] == **id && listed[0]["log_bytes"].as_u64() > Some(30_000));
     assert!(listed[1]["full"] == false && listed[1]["quota_bytes"].is_null());
+    restart_relays();
+    assert_eq!(ada.error(&["sync", "--timeout", "100"]), "StoreFull");
     stores(&["quota", id, "none"]).ok();
     goes_on();
     assert_agree(&[&ada, &bo]);

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use circlestore_protocol::StoreId;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
     Alarm, Hub,
@@ -111,8 +111,18 @@ async fn erase_each(engine: &dyn Engine, deleted: &[StoreId]) -> Result<(), Engi
 async fn measure_stores(hub: &Hub) {
     let (context, mut latest) = (hub.context(), BTreeMap::<StoreId, Measurement>::new());
     loop {
-        sleep(LOOK_EVERY).await;
-        for (id, quota) in context.restricted().restrictions().quotas() {
+        let _ = timeout(LOOK_EVERY, context.restricted().size_is_wanted()).await;
+        let restrictions = context.restricted().restrictions();
+        // A store may fill unseen while it has no quota, or while only other relays have it open.
+        let is_unwatched =
+            |id: &StoreId, last: &mut Measurement| match restrictions.of(*id).quota_bytes {
+                Some(quota) => last.bytes < quota && last.opening.strong_count() == 0,
+                None => true,
+            };
+        for (id, _) in latest.extract_if(.., is_unwatched) {
+            context.restricted().forget_size(id);
+        }
+        for (id, quota) in restrictions.quotas() {
             let is_due = |store: &_| latest.get(&id).is_none_or(|it| it.is_stale(store, quota));
             let Some(store) = hub.stores().opened(id).filter(is_due) else {
                 continue;
