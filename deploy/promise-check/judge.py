@@ -436,7 +436,7 @@ class Judge:
                 return True
             elif deleted and self.intended(earlier):
                 left = [(aud, table, seen) for change, table, aud, row, seen, _ in earlier["reads"] if seen and (earlier["shape"] == "new key" or change == "update" and reference(table)[0] in row)]
-                if any((aud, parent := reference(table)[0], seen.get(parent)) in deleted for aud, table, seen in left):
+                if any(parent_of(aud, table, seen) in deleted for aud, table, seen in left):
                     return True
 
     def is_contended(self, item, parts, touched=None):
@@ -532,8 +532,6 @@ class Judge:
                 self.check(90, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")
             if kind == "move":
                 self.check(33, "orphan" not in may, lambda: f"{where()}, but a delete in the store had overtaken it")
-            if model.gives_to_another_parent:
-                self.excused[10].append(f"{where()}, but after the retention it has set a circle's reference to another row of its key")
             if "orphan" in may:
                 self.excused[26].append(f"{where()}, but a row of it was set aside by the orphan rule")
             self.check(22, not reasons, lambda: f"{where()}, but must lose as {reasons}: {short(parts)}")

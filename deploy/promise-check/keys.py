@@ -48,11 +48,6 @@ class Keys:
             return False
         return self.has_name_or_label(place, holder, meant)
 
-    def is_another(self, place: Place, name: str | None) -> bool:
-        """Whether the key's last row differs from the one of that name, even to a reader who forgets nothing."""
-        holder = self.holders.get(place)
-        return name not in (None, holder, self.doubts.get((place, holder), (None, None))[1])
-
     def has_name_or_label(self, place: Place, name: str, meant: str) -> bool:
         return meant == name or meant in self.labels[place, name]
 

@@ -203,11 +203,7 @@ class Model:
                 must.add("AlreadyResolved")
                 continue
             self.put(self.deletions[aud], name, None)
-            means, parent = dict(self.filed_means.get((aud, *name), {})), parent_of(aud, table, row)
-            if kind == "update" and parent[0] != aud and not self.keys.is_retained(name[0], self.position):
-                # A circle's reference outlasts what the store knows of its parent.
-                self.gives_to_another_parent |= self.keys.is_another(parent, means.pop(parent, None))
-            self.mean(means)
+            self.mean(self.filed_means.get((aud, *name), {}))
             now = self.find((aud, table, key))
             if kind == "delete" and table not in self.dropped:
                 changes.append(("insert", table, {column: it for column, it in row.items() if column not in self.dropped}))
@@ -224,7 +220,6 @@ class Model:
         self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
         self.named, self.files_deletions = named or {}, kind != "move"
         self.means, self.is_bringing_back = dict(means or {}), kind in ("restore", "undo")
-        self.gives_to_another_parent = False
         must, may, self.position, self.renamed = {}, set(), position, set(renamed)
         for aud in sorted(parts, key=lambda it: it != "store"):
             must[aud] = set()
@@ -313,7 +308,7 @@ class Model:
                     self.delete_actions(aud, aud, table, key, position, must, True)
                 else:
                     must.add("ParentMissing")
-            if action == "null" and kind == "write" and not former and parent not in rows[table][key]:
+            if action == "null" and kind == "write" and (sets_reference or not former) and parent not in rows[table][key] and parent not in former:
                 self.forget_references(aud, table, key)
 
     def is_set_aside(self, aud, table, key):
