@@ -111,7 +111,11 @@ def judge_record(root: Path) -> "Judge":
     """The log does not show when a row that has left its key is forgotten. Where that matters, one of the two answers must explain the whole record."""
     judge, tried = Judge(Record(root)), set()
     faults = lambda it: sum(map(len, it.broken.values()))
-    while faults(judge) and (doubt := next((it for it in judge.model.keys.decisive if it not in tried), None)):
+
+    def may_explain_a_fault(doubt: Return) -> bool:
+        (_, table, key), _ = doubt
+        return doubt not in tried and any(table in it and f"'{key}'" in it for evidence in judge.broken.values() for it in evidence)
+    while doubt := next(filter(may_explain_a_fault, judge.model.keys.decisive), None):
         tried.add(doubt)
         judge = min(judge, Judge(Record(root), judge.remembered | {doubt}), key=faults)
     return judge

@@ -229,6 +229,7 @@ class Model:
     def fold(self, position, aud, changes, kind, is_admin, spans, must, may):
         rows, written, deleted = self.rows[aud], [], []
         changes = changes + self.bring_back(aud, self.named.get(aud, []), must)
+        set_aside = set()
         carried = {(table, row.get("id")) for _, table, row in changes}
         for change, table, row in list(changes):
             if table == "circlestore_conflicts":
@@ -239,6 +240,7 @@ class Model:
                 if kind != "dismiss":
                     for it in named or []:
                         self.mean(it["means"])
+                        set_aside.update([(it["table"], it["content"]["id"])] if it["aside"] else [])
                     self.renamed.update((it["table"], it["content"]["id"]["from"]) for it in named or [] if isinstance((it["content"] or {}).get("id"), dict))
                     self.left_out += self.leave_out(aud, row["position"], named or [])
                     changes = changes + [("insert", it["table"], it["content"]) for it in named or []
@@ -287,9 +289,10 @@ class Model:
         cascaded_before = len(self.cascaded)
         for table, key in deleted:
             self.delete_actions(aud, aud, table, key, position, must)
+        cascaded = self.cascaded[cascaded_before:]
         for table, key, former, sets_reference in written:
             if not (row := rows[table].get(key)):
-                if any(it[:2] == (aud, table) and it[2]["id"] == key for it in self.cascaded[cascaded_before:]):
+                if any(it[:2] == (aud, table) and it[2]["id"] == key for it in cascaded):
                     must.add("ParentMissing")
                 continue
             if table in ("account", "purse") and row["balance"] < 0:
@@ -299,10 +302,12 @@ class Model:
             parent, action = reference(table)
             place = parent_of(aud, table, row)
             if place and not (self.find(place) if sets_reference else self.rows[place[0]][parent].get(place[2])):
+                # A restored row whose parent's key has gone to a different row stays out, and is listed under the restoring write.
+                stays_out = (table, key) in set_aside and place[2] in self.rows[place[0]][parent]
                 if action == "null":
                     self.null(aud, table, row, parent, former.get(parent))
-                elif spans and aud != "store" and (parent in STORE_PARENTS or self.is_set_aside(aud, parent, row[parent])):
-                    may.update(["ParentMissing", "orphan"])
+                elif stays_out or spans and aud != "store" and (parent in STORE_PARENTS or self.is_set_aside(aud, parent, row[parent])):
+                    may.update(["ParentMissing"] + ["orphan"] * (not stays_out))
                     self.set_row(aud, table, key, None)
                     self.keep(aud, position, "ParentDeleted", None, table, row, True)
                     self.delete_actions(aud, aud, table, key, position, must, True)
