@@ -49,7 +49,9 @@ The deleted scripts of `open-bugs/` were not run again.
 | --- | --- | --- |
 | eb6525af, `migrating/judge.rs` | It deletes the excuse `is_spelled_alike`, which is stricter. But it let a converted reference lose as `SchemaChanged` if its key's row had ever been deleted, even in its author's sight. | Narrowed to a delete that her device had not read. |
 | 9569b553, `check/passed_keys.rs` | It still expects exact rows. But it copies the fold's way of finding the row that a part means, with its limit for a circle's reference to the store. | Left. [The promise check](promise-check-of-passed-keys.md) now judges that from what the author saw. |
-| 5c482fe3, `check/passed_keys.rs` | It knows a row that a migration deleted only if that was its key's first, which copies the fold's limit. It counts the children that a handover's author saw, and does not compare their keys. | Left. The first hides checks-3, which the promise check does show. |
+| 5c482fe3, `check/passed_keys.rs` | It knows a row that a migration deleted only if that was its key's first, which copies the fold's limit. It counts the children that a handover's author saw, and does not compare their keys. | The first hid checks-3, and 346ef797 mended it. The second is left. |
+| c22e0146, `fold/retired_keys.rs` | A late write may now lose as `SchemaChanged` or as `ParentMissing`, where only the second was accepted. | Left. It must still lose, and the test now checks directly that no row has taken the retired key. |
+| `test_dbapi.py` | Two tests use `LEGACY_TRANSACTION_CONTROL` where they used `autocommit=False`, whose meaning has changed. | Left. Their assertions are the same. |
 
 ### As strict, or stricter
 
@@ -61,6 +63,11 @@ The deleted scripts of `open-bugs/` were not run again.
 | 84eee116, `check/key_holders.rs` | It accepts `WouldDestroy` in one more case, which is exactly the guide's new rule: the custodian's paper key is older than the retention. |
 | 5c482fe3, `check/expected.rs` and `outbox.rs` | An edit that misses a replaced row must now lose. A kept delete is overlooked only beside the insert of the same key, where an update was made. |
 | 29c7ceba, `fold/undeleting.rs` | Only the statement that puts the parent back changed. |
+| 346ef797, `check/expected.rs` | A circle's part of a spanning write is spared, as the guide says, and its row must still miss the new one. |
+| c22e0146, `fold/undeleting.rs`, and the undos in `fold/passed_keys.rs` | They gave a reference to a different row, which was a bug. They now expect exact rows and counts for both kinds of parent. |
+| `shared_database.rs` | Its report may go on once the copy has waited for it, and must still find the row. It also checks the new sum. |
+| `directory_mishaps.rs`, `directory_invites.rs`, the test of a lost copy's file | A leaver must now be shut out, where a warning was enough. The others have more cases. |
+| `resuming/gaps.rs` | K7's expected failure now shows what is left of it. The case that is fixed is a plain test. |
 | `snapshot_attacks.rs`, the relay's `wire.rs` | Shared setup moved into functions. |
 
 ## The reviewer's own changes
