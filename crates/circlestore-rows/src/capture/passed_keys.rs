@@ -174,7 +174,11 @@ fn is_another_row(
         Some(former) => former.since != holder.since,
         None => holder.passed_at >= position,
     };
-    Ok((has_passed || holder.since >= position) && !history.has_left(key, holder)?)
+    let came_at = match holder.since {
+        Holder::UNCOMPARED => holder.passed_at,
+        since => since,
+    };
+    Ok((has_passed || came_at >= position) && !history.has_left(key, holder)?)
 }
 
 /// Compares former rows with the present ones, where the fold could not: they left before format 8, their records have been

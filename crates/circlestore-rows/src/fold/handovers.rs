@@ -42,7 +42,10 @@ impl RowMerge<'_> {
             let is_freed =
                 self.removed.contains(key) || self.rows.get(key).is_some_and(|it| it.new.is_none());
             let (table, stored) = self.fold.tables.row_with(key)?;
-            self.permit_delete(table, stored.as_ref())?;
+            match new_keys.get(key) == Some(key) {
+                true => self.permit_update(table, stored.as_ref())?,
+                false => self.permit_delete(table, stored.as_ref())?,
+            }
             if stored.is_some()
                 && (self
                     .fold

@@ -465,6 +465,36 @@ fn after_the_retention_an_undo_and_a_restore_reach_only_a_parent_that_is_typed_i
     }
 }
 
+#[test]
+fn a_restore_misses_a_forgotten_rows_successor_also_once_that_has_been_deleted_and_undone() {
+    let mut device = ward();
+    let late = device.make(INSULIN);
+    device.write(DISCHARGE);
+    assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
+    device.forget_all();
+    device.write("INSERT INTO bed VALUES (1, 'Ruth')");
+    let delete = device.write(DISCHARGE);
+    device.undo(&delete, BEN);
+    assert!(
+        device
+            .rows
+            .resolver()
+            .draft_restoration(late.id, None)
+            .is_err()
+    );
+}
+
+#[test]
+fn the_right_to_update_a_row_is_enough_to_put_another_in_its_place() {
+    let mut device = Device::new(
+        "CREATE TABLE bed ( /* delete: admins */ number INTEGER PRIMARY KEY, patient)",
+        &[],
+    );
+    device.write("INSERT INTO bed VALUES (1, 'Rosa')");
+    device.write(ADMIT);
+    assert_eq!(device.refusal(DISCHARGE), "NotPermitted");
+}
+
 const CODES: &str = "CREATE TABLE bed (id PRIMARY KEY, code TEXT UNIQUE);
     CREATE TABLE drip (drug PRIMARY KEY, bed TEXT REFERENCES bed (code) ON DELETE CASCADE)";
 const UPPER: &str = "UPDATE bed SET code = upper(code); UPDATE drip SET bed = upper(bed)";
