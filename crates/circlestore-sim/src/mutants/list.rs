@@ -504,7 +504,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
     ]},
     Mutant { name: "a-restored-relay-takes-writes-at-once", breaks: Secrecy, edits: &[
-        edit("circlestore-relay/src/transfer/mod.rs", "if may_lack_its_end {", "if may_lack_its_end && false {"),
+        edit("circlestore-relay/src/transfer/mod.rs", "if ending == Ending::Stopped {", "if ending == Ending::Stopped && false {"),
     ]},
     Mutant { name: "histories-are-compared-by-position", breaks: Saved, edits: &[
         edit("circlestore-protocol/src/recovery.rs", "filter_map(|it| it.0.get(common))", "filter_map(|it| it.0.get(common).filter(|_| false))"),
