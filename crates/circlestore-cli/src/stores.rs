@@ -76,7 +76,7 @@ pub fn run(command: StoresCommand, output: Output) -> Result<()> {
         tokio::runtime::Runtime::new().map_err(CommandFailure::system("start threads"))?;
     let change = |store, change: &dyn Fn(&mut Restriction)| {
         let restriction = runtime.block_on(restrict(&store, change))?;
-        if !restriction.is_deleted && restriction != Restriction::default() {
+        if !restriction.is_deleted {
             std::thread::sleep(Restrictions::LEASE);
         }
         output.reply(
