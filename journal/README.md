@@ -194,6 +194,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Attacks on checkpoints, feeds and the directory](attacks-on-checkpoints-feeds-and-the-directory.md) | current |
 | [Attacks tried](attacks-tried.md) | current |
 | [Independent testing of format 8](independent-testing.md) | current |
+| [Review of changed tests](review-of-changed-tests.md) | current |
+| [What the checks excuse](excuses-of-the-checks.md) | current |
+| [The promise check, and keys that pass](promise-check-of-passed-keys.md) | current |
 
 ## The code's shape
 
