@@ -68,6 +68,9 @@ The deleted scripts of `open-bugs/` were not run again.
 | `shared_database.rs` | Its report may go on once the copy has waited for it, and must still find the row. It also checks the new sum. |
 | `directory_mishaps.rs`, `directory_invites.rs`, the test of a lost copy's file | A leaver must now be shut out, where a warning was enough. The others have more cases. |
 | `resuming/gaps.rs` | K7's expected failure now shows what is left of it. The case that is fixed is a plain test. |
+| af24090c, `check/oracle.rs` | It owes one more conflict, for a flagged delete that finds no row. The simulation does not count that case, so nothing shows that it arises. |
+| 7a737a2d, voided-1's expected failure | It typed the row in and restored nothing. The plain test of the same name in `voided_rows/once.rs` runs the restore. Nobody checked here that the dropped scene holds. |
+| `rig/hosting.rs`, `test_a_backlog_crosses_a_slow_link.py` | One has another restart and assertion. In the other, all connections now share the link's rate. |
 | `snapshot_attacks.rs`, the relay's `wire.rs` | Shared setup moved into functions. |
 
 ## The reviewer's own changes
