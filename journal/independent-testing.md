@@ -17,21 +17,22 @@ The counts are here so that it shows whether they fall.
 | d7408857 | the fixes to keys, copies and connectors | 10 | 5 | 5 | mended |
 | a386bceb | the fixes to rows | 5 | not ranked | at least 1 | passed |
 | a386bceb | recoveries | 6 | not ranked | not counted | returned |
+| 4a58309b | the core, its newest fixes, and a record of clients on a cluster under faults | 11 | 8 | 3 | core |
+| 4a58309b | clients and connectors | 11 | 8 | not counted | adapters |
+| 4a58309b | the operator's tools | 8 | at least 3 | not counted | procedures |
+| 4a58309b and later | the promise check | 5 | 0 | 3 | checks |
+| 1482fd0d | the fixes to keys and the drivers | 9 | not ranked | 5 | again |
+| 532c1837 | the fixes to rows | 3 | 3 | 3 | replaced |
 
 Rank 1 is a loss of confirmed data, a wrong answer or a leak. The record of clients had 8,100 applied items and 41,000 reads on one relay. Its checker judged 17 promises, and found none broken.
+A later record had 19,123 entries in four runs on a cluster, with 98 faults of servers and 285 of devices. No saved write was lost, and its checker caught all of 8 planted lies.
 
-**Not attacked yet:** the fixes to rows, resuming, servers and files since ddc8706e, and those of the mended finds. Nor were React Native or Swift.
+**The counts are not falling.** Each attack on a batch of fixes has found faults that those fixes caused.
+
+**Not attacked yet:** the fixes of the again, replaced and checks finds, of core-5 to core-11 and of procedures-6 to procedures-8. Nor were React Native or Swift. An attack on the other fixes to recoveries and the operator's tools was begun.
 
 **Changed tests.** The three later testers also read every change to an existing test or checker up to their commits. A fourth reader covered the rest, to 3bd16a22, and the tightenings that had followed.
-Two more were then mended as that reader proposed. These are still looser than at 81ace2fc:
-
-| where | what would mend it |
-| --- | --- |
-| the simulation's `is_its_key_update` and `lacks_only_cascades` | Require the write's own markers, a strict write, and each row's descent from a kept delete. |
-| its `is_masked` excuses any assignment that changes nothing | Require that the assignment matters without the migration. |
-| the promise check's `record.py` always passes `--destroy` | Try a plain `restart` first. |
-
-The simulation's three named excuses are now narrower, and the tests that changed after ddc8706e have had [a second reader](review-of-changed-tests.md).
+Two more were then mended as that reader proposed. [A later review](review-of-changed-tests.md) covers what changed after ddc8706e, and says what is still looser. That reader's own changes to checkers have had no second reader.
 
 The full-disk test was wrong: it took for granted that the disk fills at a copy's record, and not at its closing mark. It now tries 40 sizes of ballast.
 A fifth reader checked that, and had the case of a bare import added.
