@@ -44,11 +44,17 @@ The test of two admins' first directory runs was wrong too. In a rare order its 
 **A change of promise.** P12 said that a late write goes through a migration as if just before it or just after. In known-16 both orders would be worse for the nurse than what happens.
 P12 now states the guide's rule. That is no fix, and its script still fails.
 
-**What the fixes cost.** `./run bench --set bench.visible_writes=900`, at 81ace2fc and 61ec1863 in turn, on an idle machine with 32 cores. These are medians of three runs, with their ranges.
+**What the fixes cost.** `./run bench --set bench.visible_writes=900`, at 81ace2fc and 60cfc9a0 in turn, on an idle machine with 32 cores. These are medians of three runs, with their ranges.
 
-| | 81ace2fc | 61ec1863 |
+| | 81ace2fc | 60cfc9a0 |
 | --- | --- | --- |
-| a local commit, ms | 0.39 (0.38 to 0.43) | 0.42 (0.39 to 0.49) |
-| a commit until it is visible in the store, ms | 3.10 (2.87 to 3.11) | 3.09 (2.98 to 3.24) |
-| writes applied a second | 10,493 (10,456 to 10,946) | 10,360 (9,900 to 12,542) |
-| the relay's peak, MB | 78.6 (78.4 to 78.8) | 83.1 (82.5 to 83.2) |
+| a local commit, ms | 0.38 (0.37 to 0.48) | 0.36 (0.35 to 0.36) |
+| a commit until it is visible in the store, ms | 2.42 (2.37 to 2.91) | 2.58 (2.40 to 2.65) |
+| the same in a circle, ms | 2.65 (2.54 to 3.14) | 2.88 (2.67 to 2.94) |
+| the same in a circle, p99, ms | 4.75 (3.99 to 5.24) | 5.24 (5.21 to 6.17) |
+| writes applied a second | 12,943 (11,388 to 14,254) | **7,205** (6,470 to 7,626) |
+| a device's peak, MB | 38.6 (38.6 to 38.7) | 42.2 (41.3 to 43.3) |
+| the relay's peak, MB | 77.9 (77.8 to 78.4) | 82.2 (82.1 to 82.9) |
+
+So a device that catches up applies 44% fewer writes a second. The cause was not traced. At 61ec1863 the same comparison gave 10,493 and 10,360.
+Single runs on a busy machine gave a386bceb 7,992 and 60cfc9a0 8,263, so it probably lies between 61ec1863 and a386bceb.

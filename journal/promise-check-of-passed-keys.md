@@ -52,5 +52,8 @@ All have `--strict`. P26 is the orphan rule, and P45 a write that ends `NoVerdic
 | 6c5e8160, a debug build | `4 --scenes` | 82 | none |
 | | `9831 120`, on the cluster | 2,303 | P26 |
 | | `9832 120 --storm`, on the cluster | 1,636 | all that rest on rows, by checks-4, and P45 |
+| be34a723, a debug build | `9841 120`, on the cluster | 1,690 | P45 |
+| | `9842 120 --storm`, on the cluster | 1,244 | P45 |
+| e7e48de7, a debug build | `9843 120 --storm`, on the cluster | 1,938 | P45 |
 
 The model was mended between these runs, and each row is its record's last judgement.
