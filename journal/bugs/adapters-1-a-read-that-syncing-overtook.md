@@ -18,4 +18,4 @@ Hashing the tables at each query would cost a scan of them.
 **What is left.** It keeps 256 queries, and 256 answers of each. Older answers, and those of a query that uses the time or chance, are checked only from the migration's start. Keeping all would let a connection that only reads grow for ever, and refusing for want of them would refuse every long conversion.
 `test_the_first_of_very_many_lookups_is_checked_too` is an expected failure.
 
-**Attacked.** A new tester found eight faults in this fix and its neighbours, which [again-1](again-1-to-9-faults-in-the-drivers-fixes.md) lists.
+**Attacked.** A new tester found eight faults in this fix and its neighbours, which [afresh-1](afresh-1-to-9-faults-in-the-drivers-fixes.md) lists.

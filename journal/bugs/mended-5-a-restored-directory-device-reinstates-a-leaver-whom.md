@@ -9,7 +9,7 @@ Status: fixed.
 **Cause.** On one device the second suspension is `Unchanged`, so only the folder records it.
 
 **Fix.** A run retracts only the suspensions that its folder records as a run's. A person's revocation that would repeat one also names one of the leaver's devices, so that it is logged.
-At first every such revocation named a device, which caused [again-5](again-5-two-admins-revoke-a-leaver-in-vain.md).
+At first every such revocation named a device, which caused [afresh-5](afresh-5-two-admins-revoke-a-leaver-in-vain.md).
 
 **Test.** `a_restored_folder_does_not_reinstate_a_leaver_whom_its_admin_has_revoked_since_the_backup`, in `directory_mishaps.rs`.
 

@@ -1,4 +1,4 @@
-# again-5: two admins' revocations of a directory's leaver did not make it final
+# afresh-5: two admins' revocations of a directory's leaver did not make it final
 
 Status: fixed.
 

@@ -1,8 +1,8 @@
-# again-1 to again-9: faults in the fixes to Python's migrations
+# afresh-1 to afresh-9: faults in the fixes to Python's migrations
 
 Status: fixed.
 
-**Found by.** Independent testing of the fixes of adapters-1 to adapters-8. Four were regressions. again-5 is the directory's, and is not here.
+**Found by.** Independent testing of the fixes of adapters-1 to adapters-8. Four were regressions. afresh-5 is the directory's, and is not here.
 
 | id | how it showed, and its cause | fix |
 | --- | --- | --- |
