@@ -11,10 +11,11 @@ use circlestore_protocol::{Audience, Position, WriteId};
 use super::restore::row_of;
 use crate::{
     Loss, Result, RowChange,
-    fold::parents_named,
     key::Key,
     schema::{ColumnId, Conversion, LATEST, Schema, SideEffectKind, Table, TableId},
-    state::{catalog::Catalog, converting::Since, deletions::vacated::KeyHistory},
+    state::{
+        catalog::Catalog, converting::Since, deletions::vacated::KeyHistory, parents::parents_named,
+    },
 };
 
 /// The schema that each missed migration has met: from the position of the one before it, up to its own.

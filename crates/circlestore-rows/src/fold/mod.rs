@@ -67,7 +67,6 @@ use reach::Reach;
 pub(crate) use folding::{FoldSavepoint, FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
-pub(crate) use passed_keys::parents_named;
 pub(crate) use permission::user_named_by;
 pub use permission::{NoRosters, RosterView};
 pub(crate) use rewriting::StoreEffects;

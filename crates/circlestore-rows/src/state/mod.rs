@@ -24,6 +24,7 @@ pub(crate) mod lost;
 mod lost_migrations;
 pub(crate) mod originals;
 pub(crate) mod orphans;
+pub(crate) mod parents;
 
 pub(crate) mod recent_changes;
 pub(crate) mod reference_history;

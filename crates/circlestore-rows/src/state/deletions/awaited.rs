@@ -12,10 +12,11 @@ use rusqlite::OptionalExtension;
 use super::{ALL, audience_at};
 use crate::{
     Result, RowChange,
-    fold::parents_named,
     key::Key,
     schema::LATEST,
-    state::{holders::ShortHash, kept::Redoing, position_at, tables::Tables},
+    state::{
+        holders::ShortHash, kept::Redoing, parents::parents_named, position_at, tables::Tables,
+    },
 };
 
 impl Tables<'_> {
