@@ -338,17 +338,26 @@ impl Log {
     /// Appends a frame. The caller holds the append lock, and has followed to the end.
     pub fn append(&mut self, change: Change, records: &[Vec<u8>]) -> Result<Frame> {
         let frame = self.append_one(change, records)?;
+        // Frames that are no commit may yet be taken back, and the mark never goes back.
+        let moves_the_mark = self.synced == self.end && self.settled_end == self.end;
         // The frame counts whether or not this works, and the next one tries again.
-        if let Err(error) = self.append_parity_if_due() {
+        if let Err(error) = self.append_parity_if_due(moves_the_mark) {
             tracing::warn!(%error, "could not append parity");
+        }
+        if moves_the_mark {
+            self.write_mark(self.synced);
         }
         Ok(frame)
     }
 
-    fn append_parity_if_due(&mut self) -> Result<()> {
+    fn append_parity_if_due(&mut self, must_sync: bool) -> Result<()> {
         let unprotected = self.catalog.parity_end().max(FIRST_FRAME)..self.end;
         if let Some(parity) = Parity::of(&*self.file, unprotected)? {
             self.append_one(Change::Parity(parity), &[])?;
+            // Only what is below the mark can be rebuilt, and a block that cannot be read stops every reader.
+            if must_sync {
+                self.sync()?;
+            }
         }
         Ok(())
     }
@@ -402,10 +411,6 @@ impl Log {
         self.take_in(&frame);
         if must_sync {
             self.synced = self.end;
-            // Frames that are no commit may yet be taken back, and the mark never goes back.
-            if self.settled_end == self.end {
-                self.write_mark(self.end);
-            }
         }
         self.sealer = Some(sealer);
         Ok(frame)

@@ -107,6 +107,21 @@ fn a_block_that_the_disk_cannot_read_is_rebuilt() {
 }
 
 #[test]
+fn the_last_whole_block_is_rebuilt_if_it_cannot_be_read_even_when_it_holds_parity() {
+    let (disk, _, connection) = start(key());
+    for number in 0..200 {
+        insert_random(&connection, 3, 400);
+        let (bytes, rows) = (disk.current_bytes(), bodies(&connection).unwrap());
+        let end = bytes.len() / BLOCK * BLOCK;
+        if end > FIRST_BLOCK_OF_FRAMES * BLOCK {
+            let disk = SimulatedDisk::holding(2, bytes);
+            disk.make_unreadable(end - 1);
+            assert!(read(&disk).is_ok_and(|it| it == rows), "commit {number}");
+        }
+    }
+}
+
+#[test]
 fn a_damaged_map_of_a_large_database_is_rebuilt_straight_after_a_merge() {
     let (disk, file, connection) = start(key());
     // Pages of zeros compress well, so the map is a large share of this file.
