@@ -22,14 +22,14 @@ The counts are here so that it shows whether they fall.
 | 4a58309b | the operator's tools | 8 | at least 3 | not counted | procedures |
 | 4a58309b and later | the promise check | 5 | 0 | 3 | checks |
 | 1482fd0d | the fixes to keys and the drivers | 9 | not ranked | 5 | afresh |
-| 532c1837 | the fixes to rows | 3 | 3 | 3 | replaced |
+| 532c1837 | the fixes to rows | 5 | 3 | 5 | replaced |
 
 Rank 1 is a loss of confirmed data, a wrong answer or a leak. The record of clients had 8,100 applied items and 41,000 reads on one relay. Its checker judged 17 promises, and found none broken.
 A later record had 19,123 entries in four runs on a cluster, with 98 faults of servers and 285 of devices. No saved write was lost, and its checker caught all of 8 planted lies.
 
 **The counts are not falling.** Each attack on a batch of fixes has found faults that those fixes caused.
 
-**Not attacked yet:** the fixes of the afresh, replaced and checks finds, of core-5 to core-11 and of procedures-6 to procedures-8. Nor were React Native or Swift. An attack on the other fixes to recoveries and the operator's tools was begun.
+**Not attacked yet:** the fixes of the afresh, replaced and checks finds, of core-5 to core-11 and of procedures-6 to procedures-8. Nor were React Native or Swift. Nor were the fixes of the returned finds, of procedures-1 to procedures-5 and of decay-1.
 
 **Changed tests.** The three later testers also read every change to an existing test or checker up to their commits. A fourth reader covered the rest, to 3bd16a22, and the tightenings that had followed.
 Two more were then mended as that reader proposed. [A later review](review-of-changed-tests.md) covers what changed after ddc8706e, and says what is still looser. That reader's own changes to checkers have had no second reader.
