@@ -134,7 +134,7 @@ def make(root: Path) -> None:
         for device in (ada, ben, cleo, dan, fay, gus):
             device.run("relays", relay.url)
         write(gus, "pending", "store", team)
-        {6: restart, 7: resume}[VERSION](root.name, relay, ada, ben, dan, gus)
+        (restart if VERSION == 6 else resume)(root.name, relay, ada, ben, dan, gus)
     (root / "expected.json").write_text(json.dumps({"team": team, "tasks": tasks}))
 
 

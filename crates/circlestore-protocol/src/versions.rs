@@ -7,9 +7,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Wire version 8, as a greeting names it. Programs of version 6 say 603, and take any lower number for an older
+/// Wire version 9, as a greeting names it. Programs of version 6 say 603, and take any lower number for an older
 /// program's, so each version is named by a hundred times its number.
-pub const VERSION: u32 = 800;
+pub const VERSION: u32 = 900;
 
 /// A version of the [rules](crate::Rules) by which a store's entries, rosters and checkpoints are judged.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -24,8 +24,10 @@ impl StoreFormat {
     pub const SEVEN: Self = Self(7);
     /// Format 8.
     pub const EIGHT: Self = Self(8);
+    /// Format 9.
+    pub const NINE: Self = Self(9);
     /// The newest that this library reads, and the only one that it writes.
-    pub const NEWEST: Self = Self(8);
+    pub const NEWEST: Self = Self(9);
 }
 
 impl Default for StoreFormat {

@@ -33,7 +33,7 @@ fn unpack_archive(name: &str) -> Site {
     site
 }
 
-const EARLIER_VERSIONS: [u32; 3] = [5, 6, 7];
+const EARLIER_VERSIONS: [u32; 4] = [5, 6, 7, 8];
 
 fn unpack(version: u32) -> (Site, Value) {
     let site = unpack_folders_of(&format!("version-{version}"));
@@ -188,6 +188,11 @@ fn the_stores_of_version_7_open_whole_and_replay_to_the_same_rows() {
 }
 
 #[test]
+fn the_stores_of_version_8_open_whole_and_replay_to_the_same_rows() {
+    run_check("check.py", 8);
+}
+
+#[test]
 fn a_store_of_version_6_recovers_from_any_stage_of_a_restart() {
     run_check("check_restarts.py", 6);
 }
@@ -195,6 +200,11 @@ fn a_store_of_version_6_recovers_from_any_stage_of_a_restart() {
 #[test]
 fn a_store_of_version_7_recovers_from_any_stage_of_a_restart() {
     run_check("check_restarts.py", 7);
+}
+
+#[test]
+fn a_store_of_version_8_recovers_from_any_stage_of_a_restart() {
+    run_check("check_restarts.py", 8);
 }
 
 #[test]
@@ -335,7 +345,7 @@ fn a_log_from_before_version_5_was_stable_is_refused_and_left_as_it_was() {
 #[test]
 fn an_old_backup_that_is_used_as_a_relays_folder_takes_no_write() {
     // Nothing in a backup of version 5 tells it from a relay's own folder.
-    for version in [6, 7] {
+    for version in [6, 7, 8] {
         let (site, _) = unpack(version);
         let (relay, ada) = (
             Relay::new(site.path("backup")).started(),

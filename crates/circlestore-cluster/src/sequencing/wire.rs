@@ -23,7 +23,7 @@ use tokio::{
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 /// The versions of this exchange that a relay knows.
-pub(super) const VERSIONS: RangeInclusive<u32> = 8..=8;
+pub(super) const VERSIONS: RangeInclusive<u32> = 9..=9;
 
 /// The caller numbers the conversations of a connection.
 pub(super) type ConversationId = u64;

@@ -189,6 +189,11 @@ async fn a_cluster_of_version_7_is_converted_and_still_holds_its_logs() {
     convert_a_cluster_of(7).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_of_version_8_is_converted_and_still_holds_its_logs() {
+    convert_a_cluster_of(8).await;
+}
+
 async fn convert_a_cluster_of(version: i64) {
     let nodes = Nodes::start();
     let (mut client, mut log) = (load(&nodes, version).await, Log::default());
@@ -227,6 +232,7 @@ async fn a_cluster_takes_a_store_only_once_it_has_this_versions_mark() {
         (6, refused),
         (603, refused),
         (700, refused),
+        (800, refused),
         (engine::MARK, None),
     ] {
         client.put(MARK, packed(&mark), None).await.unwrap();

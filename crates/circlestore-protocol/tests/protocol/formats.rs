@@ -21,7 +21,7 @@ struct Format {
 const VERSIONS: &str = "circlestore-protocol/src/versions.rs";
 
 /// The version whose definitions may still change. It has no list until this is raised, at its release.
-const UNRELEASED: u32 = 8;
+const UNRELEASED: u32 = 9;
 
 /// A definition belongs to the format that names its place most exactly.
 #[rustfmt::skip]

@@ -31,7 +31,7 @@ pub use self::{
 use crate::record::{FiledWrap, FullRecord, Record, Tip};
 
 /// The newest version of all that an engine keeps. Each engine marks its data with a version.
-pub const FORMAT: i64 = 8;
+pub const FORMAT: i64 = 9;
 
 /// The oldest that an engine reads, and converts.
 pub const OLDEST_FORMAT: i64 = 5;
@@ -46,6 +46,7 @@ pub fn format_marked(mark: i64) -> Option<i64> {
         OLDEST_FORMAT => Some(OLDEST_FORMAT),
         6 | 600..=603 => Some(6),
         700 => Some(7),
+        800 => Some(8),
         MARK => Some(FORMAT),
         _ => None,
     }

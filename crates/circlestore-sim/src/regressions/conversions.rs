@@ -52,6 +52,11 @@ fn so_is_a_folder_of_version_7() {
     cut_short_the_conversions_of(7);
 }
 
+#[test]
+fn so_is_a_folder_of_version_8() {
+    cut_short_the_conversions_of(8);
+}
+
 fn cut_short_the_conversions_of(version: u32) {
     let scratch = tempfile::tempdir().unwrap();
     let archive = format!("../../compatibility/version-{version}/folders.tar.gz");
@@ -75,7 +80,7 @@ fn cut_short_the_conversions_of(version: u32) {
         let (expected, mut synced) = (view(&device), disk.halt());
         synced.lose_all_unsynced();
         let layouts = [layout(old(0)), layout(synced)];
-        assert_eq!((layouts[0].0, layouts[1].0), (version, 8));
+        assert_eq!((layouts[0].0, layouts[1].0), (version, 9));
 
         for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
             for step in 0.. {

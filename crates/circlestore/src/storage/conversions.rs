@@ -17,10 +17,11 @@ const MARK_OF_STABLE: &str = "circlestore__kept_changes";
 
 /// The first leads from the oldest format to the next, and so on. SQLite keeps the text of a `CREATE`, so
 /// each is laid out as in `tables.sql`.
-const STEPS: [&str; 3] = [
+const STEPS: [&str; 4] = [
     include_str!("conversions/to_6.sql"),
     include_str!("conversions/to_7.sql"),
     include_str!("conversions/to_8.sql"),
+    include_str!("conversions/to_9.sql"),
 ];
 
 /// Gives up a load's staging copy. Its switch would carry over the edits of just the old format's tables. The load keeps

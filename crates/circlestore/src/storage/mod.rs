@@ -101,7 +101,7 @@ pub(crate) use self::{
 pub use self::{free_pages::prepare_new_database, in_use::open_database};
 
 /// The layout of the tables and of the records in them, kept in SQLite's `user_version`.
-pub(crate) const FORMAT: u32 = 8;
+pub(crate) const FORMAT: u32 = 9;
 
 /// What an import was asked to do is kept under this name, as a hash.
 pub(crate) const IMPORT_REQUEST: &str = "import request";

@@ -37,6 +37,8 @@ const CONVERSIONS: [&str; (FORMAT - OLDEST_FORMAT) as usize] = ["
     // To format 8. A folder that has been used may have left any mirror, since earlier formats kept no record of that.
     "CREATE TABLE IF NOT EXISTS left_mirrors (id TEXT NOT NULL);
     INSERT INTO left_mirrors SELECT 'any' FROM commits WHERE count > 0;",
+    // To format 9.
+    "",
 ];
 
 /// A key is a store's number and then this many bits of position, so each store's records are side

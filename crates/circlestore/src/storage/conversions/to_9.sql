@@ -1,0 +1,1 @@
+-- From format 8 to format 9.
