@@ -20,3 +20,16 @@ has had no migration, and it sets no `first` column and may update no key, and t
 
 The promise check found that a retry left out such values, as a restore does, and then removed the rejected item that held their only copy. A retry now fails as `CannotRetry` if the write sets a table or a column that
 has been dropped since, and the item stays. That also refuses some that a conversion could have followed to a new table.
+
+## Her own later writes
+
+A nurse clocked in with a note, and then clocked out. Only the first write touched her team's circle, so only that was rejected. Its retry set the finished visit back to `started`.
+
+| option | why not |
+| --- | --- |
+| Refuse if a later write has set one of its columns. | Her note and the time of her clock-in would stay out, and this is the ordinary case. |
+| Keep a hash of each column's earlier value, and leave out those that differ now. | It misses a later write that sets the earlier value again, such as a cancelled clock-in. |
+| Keep the content of applied writes while a rejected one is listed. | That grows for as long as nobody dismisses the item, and each purge would have to erase it. |
+| Keep a record for each column of the rejected write, which later writes mark. | Chosen. It is as large as the rejected write. |
+
+A retry has the rank of the write that it makes again, so the order of retries does not matter. A write that a folder of format 8 had already rejected has no such records.

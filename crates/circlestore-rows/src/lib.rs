@@ -41,9 +41,9 @@ mod verdict;
 
 pub use capture::AppCounters;
 pub use capture::{
-    Amounts, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm, LeftKeys, LooseRow,
-    LooseRows, LostChange, LostChanges, MigratedTables, Overlap, Prospect, PuttingBack,
-    RepeatedChanges, Retrier, RetryTerms,
+    Amounts, ChangedLater, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm,
+    LeftKeys, LooseRow, LooseRows, LostChange, LostChanges, MigratedTables, Overlap, Prospect,
+    PuttingBack, RepeatedChanges, Retrier, RetryTerms, Target,
 };
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,

@@ -18,6 +18,7 @@ mod history;
 mod into_circles;
 mod key_updates;
 pub(crate) mod late_writes;
+mod later_writes;
 mod loose_rows;
 mod lost_changes;
 mod meaning;
@@ -49,6 +50,7 @@ pub use earlier_forms::{EarlierForm, MigratedTables};
 pub use guard::GuardRules;
 pub use history::LogDescriber;
 pub use late_writes::{EarlierEdits, LateWrites};
+pub use later_writes::{ChangedLater, Target};
 pub use loose_rows::{ChangedRows, LooseRow, LooseRows};
 pub use lost_changes::{
     Amounts, Comparison, Counterpart, DeletedKeys, LostChange, LostChanges, Prospect, PuttingBack,

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Draft,
     draft::{Listing, describe},
+    later_writes::{self, ChangedLater, Target},
     meaning::Rekeyed,
     passed_keys::{PassedKeys, ShownWrite},
     restore::{Restoration, row_of},
@@ -119,7 +120,7 @@ pub struct Retrier<'a>(pub(crate) Tables<'a>);
 impl Retrier<'_> {
     /// `made_at` is the position of the rows that the write was made on.
     pub fn terms_of(&self, draft: &Draft, made_at: Position) -> RetryTerms {
-        let (tables, schema) = (self.0, self.0.catalog().schema());
+        let tables = self.0;
         let (mut claims, mut read) = (Vec::new(), Vec::new());
         for (&audience, part) in &draft.parts {
             for (change, values) in part.changes_and_reads().filter(|it| !it.1.is_empty()) {
@@ -141,21 +142,28 @@ impl Retrier<'_> {
         }
         claims.sort();
         read.sort();
-        // The write may have been converted since.
-        let converted_to = schema
-            .rewrites()
-            .iter()
-            .take(draft.rewrites_seen() as usize);
         let is_strict = draft.parts.values().any(|it| it.terms.strict);
         // A conversion has worked some of its values out from others. No retry has this hash, so none writes them back.
         let is_derived = draft.parts.values().any(|it| it.expects_values());
         RetryTerms {
-            position: converted_to.map(|it| it.position).fold(made_at, Ord::max),
+            position: self.schema_position(draft, made_at),
             is_strict,
             claims,
             read: (is_strict || is_derived).then(|| hash(&read)),
             meaning: (is_strict && !is_derived).then(HashedMeaning::default),
         }
+    }
+
+    /// The position of the schema that a write is written for. It may have been converted since it was made.
+    fn schema_position(&self, draft: &Draft, made_at: Position) -> Position {
+        let rewrites = self.0.catalog().schema().rewrites().iter();
+        let converted_to = rewrites.take(draft.rewrites_seen() as usize);
+        converted_to.map(|it| it.position).fold(made_at, Ord::max)
+    }
+
+    /// What a write changes.
+    pub fn targets_of(&self, draft: &Draft, made_at: Position) -> Vec<Target> {
+        later_writes::targets(self.0, draft, self.schema_position(draft, made_at))
     }
 
     /// The content to keep of a rejected write, if that is not what it had when it was made. Of a strict write it is
@@ -186,6 +194,7 @@ impl Retrier<'_> {
         &self,
         content: &str,
         terms: &RetryTerms,
+        later: &ChangedLater,
         made_on: Option<(Position, &[ShownWrite], &[WriteId])>,
     ) -> Result<Draft> {
         if terms.is_derived() {
@@ -211,7 +220,7 @@ impl Retrier<'_> {
         });
         let passed = passed.transpose()?.unwrap_or_default();
         let draft = self
-            .redo(changes, terms, passed)
+            .redo(changes, terms, later, passed)
             .map_err(|error| match error {
                 Error::CannotRestore(why) => Error::CannotRetry(why),
                 other => other,
@@ -223,7 +232,7 @@ impl Retrier<'_> {
         }
         if draft.parts.is_empty() {
             return Err(Error::CannotRetry(
-                "the rows are already as it would leave them",
+                "the rows are already as it, or a later write of this device, would leave them",
             ));
         }
         Ok(draft)
@@ -242,10 +251,17 @@ impl Retrier<'_> {
             })
     }
 
-    fn redo(&self, changes: Vec<Kept>, terms: &RetryTerms, passed: PassedKeys) -> Result<Draft> {
+    fn redo(
+        &self,
+        changes: Vec<Kept>,
+        terms: &RetryTerms,
+        later: &ChangedLater,
+        passed: PassedKeys,
+    ) -> Result<Draft> {
         let mut restoration = Restoration::new(self.0, passed);
         let rekeyed = restoration.redo_all(changes)?;
-        let (edits, assumptions) = restoration.finish()?;
+        let (mut edits, assumptions) = restoration.finish()?;
+        later_writes::give_way(self.0, &mut edits, (&rekeyed, terms.position), later)?;
         let mut draft = match &terms.meaning {
             Some(meaning) => meaning.draft(self.0, edits, rekeyed)?,
             None => Draft::new(self.0, edits, &BTreeSet::new(), terms.is_strict)?,
@@ -259,7 +275,7 @@ fn listed(content: &str) -> Result<Vec<ListedChange>> {
     serde_json::from_str(content).or(Err(UNREADABLE))
 }
 
-fn hash(value: &impl Serialize) -> Hash {
+pub(super) fn hash(value: &impl Serialize) -> Hash {
     let mut hash = Hash::default();
     let mut hasher = blake3::Hasher::new_derive_key("circlestore retry terms");
     (hasher.update(&pack(Vec::new(), value)).finalize_xof()).fill(&mut hash);

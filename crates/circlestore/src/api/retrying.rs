@@ -10,7 +10,7 @@ use super::{status::outbox_item_in, transaction};
 use crate::{
     Device, Error, ItemState, OutboxItem, Result,
     storage::{
-        Database, Sql, rebase,
+        Database, Sql, later_writes, rebase,
         retries::{self, RejectedWrite},
     },
 };
@@ -19,8 +19,9 @@ impl Device {
     /// Makes a write again that was rejected as `AccessLost`, `NotPermitted` or `CircleClosed`, and returns the new
     /// write. That takes the place of the rejected one in the outbox, so a second call fails with `UnknownItem`.
     ///
-    /// It inserts and deletes the same rows, and sets only the columns that the write had set. It fails as a commit
-    /// does if the right is still missing, or if the write breaks a rule on the rows as they are now. If it is strict,
+    /// It inserts and deletes the same rows, and sets only the columns that the write had set, less those that a
+    /// later write of this device has set. It fails as a commit does
+    /// if the right is still missing, or if the write breaks a rule on the rows as they are now. If it is strict,
     /// or sets a `first` column, what it had read must not have changed. Retry several writes oldest first.
     pub fn retry(&self, rejected: WriteId) -> Result<WriteId> {
         self.enqueue(|database, id| {
@@ -55,10 +56,11 @@ impl Device {
                 &shown[..],
                 &earlier[..],
             ));
+            let later = later_writes::changed_after(database, rejected)?;
             let draft = database
                 .rows()
                 .retrier()
-                .draft(&item.content, &terms, made_on)?;
+                .draft(&item.content, &terms, &later, made_on)?;
             transaction::queue_draft(database, self.id(), id, draft)?;
             retries::replace(database, rejected, id).map(|()| id)
         })

@@ -30,6 +30,7 @@ pub(crate) mod returned_sums;
 mod keys;
 mod killed_commits;
 mod lanes;
+pub(crate) mod later_writes;
 pub(crate) mod merges;
 pub(crate) mod missing_authors;
 pub(crate) mod names;

@@ -16,6 +16,7 @@ use super::{
     identity,
     item::{QueuedWrite, Showing},
     lanes::{Lane, Lanes, Owner, Turn},
+    later_writes,
     overlay::{Overlay, stored},
     parsed,
     places::Places,
@@ -888,6 +889,8 @@ fn move_to_finished(
         retries::note_rejected(database, item)?;
     } else if state == ItemState::Lost {
         retries::note_lost(database, item)?;
+    } else if task.is_write() && state.shown_with(error) != ItemState::Rejected {
+        later_writes::note(database, item)?;
     }
     let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {

@@ -8,7 +8,7 @@ use circlestore_protocol::{Position, Rejection, WriteId, codec::encode};
 use circlestore_rows::RetryTerms;
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Item, QueuedWrite, Sql, Task, outbox};
+use super::{Database, Item, QueuedWrite, Sql, Task, later_writes, outbox};
 use crate::Result;
 
 /// These start the names of records, and a write's id follows. The first lasts as long as its item.
@@ -40,6 +40,7 @@ pub(super) fn note_rejected(database: &Database, item: &Item) -> Result<()> {
     let Task::Write(write) = &item.task else {
         return Ok(());
     };
+    later_writes::watch(database, item)?;
     keep(database, item, write, keep_own_content(database, item)?)
 }
 
@@ -102,9 +103,14 @@ pub(super) fn note_lost(database: &Database, item: &Item) -> Result<()> {
 /// Notes that `restore` makes the lost write `id` again.
 pub(crate) fn note_restored(database: &Database, id: WriteId, restore: WriteId) -> Result<()> {
     match keeps_any(database)? {
-        true => database.put(&format!("{RETRIED}{id}"), &restore),
+        true => note_made_again(database, id, restore),
         false => Ok(()),
     }
+}
+
+fn note_made_again(database: &Database, id: WriteId, again: WriteId) -> Result<()> {
+    later_writes::pass_rank_on(database, id, again)?;
+    database.put(&format!("{RETRIED}{id}"), &again)
 }
 
 fn keeps_any(database: &Database) -> Result<bool> {
@@ -131,7 +137,7 @@ pub(crate) fn latest_retry(database: &Database, mut id: WriteId) -> Result<Write
 
 /// Takes the rejected write out of the outbox, now that `retry` is queued in its place.
 pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> Result<()> {
-    database.put(&format!("{RETRIED}{id}"), &retry)?;
+    note_made_again(database, id, retry)?;
     outbox::dismiss(database, id)?;
     let mut queued = queued(database)?;
     queued.retain(|seq| database.outbox.item_at(*seq).is_some());
@@ -146,6 +152,7 @@ pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
     if !keeps_any(database)? {
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
         database.run(sql, [])?;
+        later_writes::forget_all(database)?;
     } else if latest_retry(database, id)? == id {
         // If it was itself a retry, nothing shows any more that its line has applied.
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *' AND value = ?";

@@ -385,3 +385,69 @@ fn a_retry_is_refused_if_it_would_lose_a_value_that_a_migration_has_dropped() {
     let rooms = team.ada_sees("SELECT room FROM visit ORDER BY room");
     assert_eq!(rooms, ["A".into(), "C".into()]);
 }
+
+const SHIFTS: &str = "CREATE TABLE shift (id TEXT PRIMARY KEY, status TEXT, began TEXT);
+                      INSERT INTO shift VALUES ('s', 'planned', NULL)";
+const CLOCK_IN: &str =
+    "UPDATE shift SET status = 'started', began = '9:00'; UPDATE visit SET room = 'B';
+                        UPDATE stock SET taken = taken + 1";
+const SHIFT: &str = "SELECT concat_ws(' ', status, began, taken) FROM shift, stock";
+
+fn team_with_shifts() -> Team {
+    let mut team = Team::new();
+    team.ada.migrate(SHIFTS).unwrap();
+    team.sync();
+    team
+}
+
+#[test]
+fn a_retry_leaves_what_a_later_write_of_its_device_has_set() {
+    for status in ["done", "planned"] {
+        let mut team = team_with_shifts();
+        let later =
+            format!("UPDATE shift SET status = '{status}'; UPDATE stock SET taken = taken + 2");
+        let [clock_in, later] = team.reject([CLOCK_IN, &later], "");
+        assert_eq!(outcome(&team.ana, later), "applied");
+        team.ana.retry(clock_in).unwrap();
+        assert_eq!(team.ada_sees(SHIFT), texts([&format!("{status} 9:00 3")]));
+    }
+}
+
+#[test]
+fn a_retry_leaves_what_a_pending_write_has_set_since_the_rejection() {
+    let mut team = team_with_shifts();
+    let [clock_in] = team.reject([CLOCK_IN], "");
+    team.write(&team.ana, "UPDATE shift SET status = 'done'");
+    team.ana.retry(clock_in).unwrap();
+    assert_eq!(team.ada_sees(SHIFT), texts(["done 9:00 1"]));
+}
+
+#[test]
+fn retries_in_either_order_leave_the_later_value() {
+    for order in [[0, 1], [1, 0]] {
+        for syncs_between in [false, true] {
+            let mut team = team_with_shifts();
+            let clock_out = "UPDATE shift SET status = 'done'; UPDATE visit SET dose = 1";
+            let writes = team.reject([CLOCK_IN, clock_out], "");
+            for index in order {
+                team.ana.retry(writes[index]).unwrap();
+                if syncs_between {
+                    team.sync();
+                }
+            }
+            assert_eq!(team.ada_sees(SHIFT), texts(["done 9:00 1"]));
+        }
+    }
+}
+
+#[test]
+fn a_retry_neither_deletes_nor_brings_back_a_row_that_its_device_has_written_since() {
+    let mut team = Team::new();
+    let insert = "INSERT INTO visit (circle, id) VALUES ($, 'tuesday')";
+    let writes = team.reject(["DELETE FROM visit", insert], "");
+    team.write(&team.ana, "UPDATE visit SET room = 'B'");
+    team.write(&team.ana, insert);
+    team.write(&team.ana, "DELETE FROM visit WHERE id = 'tuesday'");
+    team.sync();
+    assert_eq!(writes.map(|it| team.refusal(it)), ["CannotRetry"; 2]);
+}
