@@ -1,6 +1,6 @@
 # adapters-11: two migrations that the PostgreSQL copy reads at once drop its indexes and grants
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent testing of clients and connectors.
 
@@ -8,8 +8,8 @@ Status: open.
 
 **Cause.** The replaced column is erased from the earlier unread description too. The copy meets that first, and drops the column.
 
-**Fix.** None was tried. The column could stay in earlier descriptions, as a key's does.
+**Fix.** The copy drops a table or a column only at its commit, so a successor with the same name takes it over. Keeping the column in earlier descriptions would have shown every other consumer NULLs that no row had.
 
-**Test.** Its script in `open-bugs/adapters/`.
+**Test.** `indexes_outlast_replacements_behind_an_unread_migration`.
 
 **Cost.** None.

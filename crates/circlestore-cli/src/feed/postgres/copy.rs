@@ -16,11 +16,12 @@ use super::{
     PostgresError,
     layout::Layout,
     oversize,
+    retyping::Retyping,
     rows::NetChanges,
     server::Server,
     stored::{self, STATE, StoredCopy},
 };
-use crate::{Output, Result, feed::following::Step, output::counted};
+use crate::{CommandFailure, Output, Result, feed::following::Step, output::counted};
 
 const PAUSE_BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 /// A copy is made again only once nobody has changed it for this long. Until then a restore may be under
@@ -36,6 +37,8 @@ pub struct PostgresCopy {
     /// A copy from which the device cannot go on, and since when it has been just so.
     unusable: Option<(StoredCopy, Instant)>,
     committed: usize,
+    /// Those for which tries of the next commit have been undone.
+    widenings: Vec<Retyping>,
     /// The tables that lack [oversize] rows, as of its last commit.
     pub incomplete: Option<String>,
 }
@@ -57,6 +60,7 @@ impl PostgresCopy {
             acknowledged: None,
             unusable: None,
             committed: 0,
+            widenings: Vec::new(),
             incomplete: None,
         }
     }
@@ -72,21 +76,50 @@ impl PostgresCopy {
             thread::sleep(PAUSE_BETWEEN_LOOKS);
             return Ok(Step::More);
         };
+        if transaction.must_finish_a_conversion() {
+            (transaction.layout).finish_a_conversion(&self.server, output)?;
+            stored::save_layout(&self.server, &transaction.layout)?;
+            self.server.script("COMMIT")?;
+            return Ok(Step::More);
+        }
         let query = FeedQuery {
             after: transaction.cursor,
             limit: None,
         };
         let page = device.feed(name, query)?;
-        transaction.apply(&self.server, page.batches, &page.loading)?;
+        match transaction.apply(&self.server, page.batches, &page.loading, &self.widenings) {
+            Err(CommandFailure::Postgres(PostgresError::MustWiden(widening))) => {
+                return self.widen_instead(widening, output).map(|()| Step::More);
+            }
+            outcome => outcome?,
+        }
+        let is_converting = transaction.layout.is_converting();
         match transaction.cursor.filter(|_| !page.more) {
             Some(cursor) => self.commit(transaction, cursor, device, name)?,
             None => self.transaction = Some(transaction),
         }
-        Ok(if page.more {
+        Ok(if page.more || is_converting {
             Step::More
         } else {
             Step::CaughtUp
         })
+    }
+
+    /// Undoes the transaction, and commits only this. The next one reads the same batches again.
+    fn widen_instead(&mut self, widening: Retyping, output: Output) -> Result<()> {
+        self.widenings.push(widening);
+        self.server.script("ROLLBACK")?;
+        self.server.begin()?;
+        if self.take_lock()? {
+            widening.widen_alone(&self.server, output)?;
+        }
+        self.server.script("COMMIT")
+    }
+
+    /// Keeps other processes from changing the copy during this transaction, unless one is doing so.
+    fn take_lock(&self) -> Result<bool> {
+        let lock = "SELECT pg_try_advisory_xact_lock(hashtext($1), hashtext($2))";
+        Ok(self.server.query(lock, &[&STATE, &self.server.schema()])?[0].get(0))
     }
 
     /// How many changes have been committed since the last call.
@@ -110,8 +143,7 @@ impl PostgresCopy {
         name: &str,
         output: Output,
     ) -> Result<Option<Transaction>> {
-        let lock = "SELECT pg_try_advisory_xact_lock(hashtext($1), hashtext($2))";
-        if !self.server.query(lock, &[&STATE, &self.server.schema()])?[0].get::<_, bool>(0) {
+        if !self.take_lock()? {
             return Ok(None);
         }
         let mut found = StoredCopy::read(&self.server, name, device.store())?;
@@ -168,7 +200,7 @@ impl PostgresCopy {
     ) -> Result<()> {
         match transaction.position {
             Some(position) => {
-                transaction.layout.finish_conversions(&self.server)?;
+                transaction.layout.drop_departed(&self.server)?;
                 stored::save(&self.server, cursor, position, &transaction.layout)?;
             }
             None => stored::touch(&self.server)?,
@@ -176,6 +208,7 @@ impl PostgresCopy {
         self.incomplete = oversize::tables_lacking_rows(&self.server, &transaction.layout.0)?;
         self.server.script("COMMIT")?;
         self.committed += transaction.changes;
+        self.widenings.clear();
         if self.acknowledged.replace(cursor) == Some(cursor) {
             return Ok(());
         }
@@ -188,18 +221,24 @@ impl PostgresCopy {
 }
 
 impl Transaction {
+    /// Whether the last commit has left one, and this transaction has yet to change a row.
+    fn must_finish_a_conversion(&self) -> bool {
+        self.cursor.is_some() && self.position.is_none() && self.layout.is_converting()
+    }
+
     fn apply(
         &mut self,
         server: &Server,
         batches: Vec<FeedBatch>,
         loading: &[Audience],
+        widenings: &[Retyping],
     ) -> Result<()> {
         let mut net = NetChanges::default();
         for batch in batches {
             match batch.kind {
                 FeedKind::Schema => {
                     net.write(server, &mut self.layout)?;
-                    self.layout.follow(server, &batch)?;
+                    self.layout.follow(server, &batch, widenings)?;
                 }
                 FeedKind::Replace { audience, .. } | FeedKind::Hidden(audience) => {
                     net.clear(audience)

@@ -1,17 +1,20 @@
 //! The copy's tables, and the statements by which they follow a migration.
 
+use std::collections::HashMap;
+
 pub use circlestore::schema::quote;
 use circlestore::{FeedBatch, FeedChange, FeedColumn, FeedTable};
 use serde::{Deserialize, Serialize};
 use tokio_postgres::types::ToSql;
 
 use super::{
-    PostgresError, oversize, readers,
+    PostgresError, oversize,
+    retyping::Retyping,
     rows::row_id,
     server::Server,
     values::{ColumnType, literal},
 };
-use crate::Result;
+use crate::{Output, Result};
 
 /// Each table's primary key: see [`super::rows::RowId`].
 pub const ROW_ID: &str = "circlestore_row";
@@ -36,6 +39,11 @@ pub struct CopiedTable {
     /// Whether some of its rows may be [kept apart](oversize).
     #[serde(default)]
     pub has_oversize: bool,
+    /// The latest schema lacks it. See [`Layout::drop_departed`].
+    #[serde(skip)]
+    has_departed: bool,
+    #[serde(skip)]
+    departed_columns: Vec<CopiedColumn>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -45,8 +53,8 @@ pub struct CopiedColumn {
     pub name: String,
     declared: ColumnType,
     pub actual: ColumnType,
-    /// A migration has changed its type. It is text until its rows have their new values.
-    #[serde(skip)]
+    /// A migration has changed its type. It holds both types until its rows' new values have been committed.
+    #[serde(default)]
     is_converting: bool,
 }
 
@@ -78,6 +86,8 @@ impl Layout {
             .map(column)
             .collect(),
             has_oversize: false,
+            has_departed: false,
+            departed_columns: Vec::new(),
         });
         for mut table in tables {
             let stored = self.0.iter().filter(|it| it.id == table.id);
@@ -92,8 +102,33 @@ impl Layout {
         Ok(())
     }
 
+    /// Takes each column's type from PostgreSQL, since a widening commits without the layout.
+    pub fn read_types(&mut self, server: &Server) -> Result<()> {
+        let select = "SELECT attrelid, attname::text, atttypid::regtype::text FROM pg_catalog.pg_attribute
+            WHERE attrelid = ANY ($1) AND attnum > 0 AND atttypid = ANY ('{int8, float8, numeric, bytea, text}'::regtype[])";
+        let tables = Vec::from_iter(self.0.iter().map(|it| it.oid));
+        let found = server.query(select, &[&tables])?;
+        let types: HashMap<(Option<u32>, String), &str> = HashMap::from_iter(
+            (found.iter()).map(|row| ((row.get(0), quote(row.get(1))), row.get(2))),
+        );
+        for table in &mut self.0 {
+            for column in &mut table.columns {
+                let found = types.get(&(table.oid, column.name.clone()));
+                column.actual = found.map_or(column.actual, |it| ColumnType::named(it));
+            }
+        }
+        Ok(())
+    }
+
     /// Alters the tables, so that the indexes, grants and views that people have added to them stay.
-    pub fn follow(&mut self, server: &Server, batch: &FeedBatch) -> Result<()> {
+    ///
+    /// `widenings` are those for which earlier tries of this transaction were undone.
+    pub fn follow(
+        &mut self,
+        server: &Server,
+        batch: &FeedBatch,
+        widenings: &[Retyping],
+    ) -> Result<()> {
         let tables = &batch.tables;
         // A rebuild with another key makes a new table, which takes the place of the one with its name.
         for new in tables {
@@ -110,9 +145,15 @@ impl Layout {
         let mut kept = Vec::new();
         for mut old in std::mem::take(&mut self.0) {
             let Some(new) = tables.iter().find(|it| it.id == old.id) else {
-                old.remove(server)?;
+                if tables.iter().any(|it| name_for(&it.name) == old.name) {
+                    old.remove(server)?;
+                } else {
+                    old.has_departed = true;
+                    self.0.push(old);
+                }
                 continue;
             };
+            old.has_departed = false;
             // Two tables may have swapped their names.
             if old.name != name_for(&new.name) {
                 old.rename(server, spare_name(&old.id))?;
@@ -125,26 +166,50 @@ impl Layout {
                 None => CopiedTable::create(server, new)?,
             };
             table.rename(server, name_for(&new.name))?;
-            table.follow(server, &new.columns, &batch.changes)?;
+            table.follow(server, &new.columns, &batch.changes, widenings)?;
             self.0.push(table);
         }
         Ok(())
     }
 
-    /// Gives each converted column its declared type, if all its values fit that.
-    pub fn finish_conversions(&mut self, server: &Server) -> Result<()> {
+    /// Drops the tables and columns that the latest schema lacks. That waits for the commit, because the feed also
+    /// leaves out of each schema what a later migration has replaced. Its successor then takes it over by its name.
+    pub fn drop_departed(&mut self, server: &Server) -> Result<()> {
+        for table in self.0.extract_if(.., |it| it.has_departed) {
+            table.remove(server)?;
+        }
+        for table in &mut self.0 {
+            for column in std::mem::take(&mut table.departed_columns) {
+                column.remove(server, &table.path(server))?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn is_converting(&self) -> bool {
+        (self.0.iter().flat_map(|it| &it.columns)).any(|it| it.is_converting)
+    }
+
+    /// Gives one converted column its declared type, if all its values fit that. The transaction must change no row.
+    pub fn finish_a_conversion(&mut self, server: &Server, output: Output) -> Result<()> {
         for table in &mut self.0 {
             let path = table.path(server);
-            for column in table.columns.iter_mut().filter(|it| it.is_converting) {
-                column.is_converting = false;
-                let misfits = format!("SELECT FROM {path} WHERE {} !~ $1 LIMIT 1", column.name);
-                if server
-                    .query(&misfits, &[&column.declared.pattern()])?
-                    .is_empty()
-                {
-                    column.change_type(server, &path, column.declared)?;
-                }
+            let Some(column) = table.columns.iter_mut().find(|it| it.is_converting) else {
+                continue;
+            };
+            column.is_converting = false;
+            let misfits = format!(
+                "SELECT FROM {path} WHERE {}::text !~ $1 LIMIT 1",
+                column.name
+            );
+            if column.actual != column.declared
+                && (server.query(&misfits, &[&column.declared.pattern()])?).is_empty()
+            {
+                Retyping::of(server, &path, &column.name, column.declared)?
+                    .make_alone(server, output)?;
+                column.actual = column.declared;
             }
+            break;
         }
         Ok(())
     }
@@ -161,6 +226,8 @@ impl CopiedTable {
         let mut table = Self {
             oid: None,
             has_oversize: false,
+            has_departed: false,
+            departed_columns: Vec::new(),
             id: new.id.clone(),
             name: name_for(&new.name),
             columns: new.columns.iter().map(CopiedColumn::new).collect(),
@@ -260,8 +327,10 @@ impl CopiedTable {
         server: &Server,
         columns: &[FeedColumn],
         changes: &[FeedChange],
+        widenings: &[Retyping],
     ) -> Result<()> {
         oversize::follow(server, self, columns)?;
+        self.columns.append(&mut self.departed_columns);
         let (path, mut kept) = (self.path(server), Vec::new());
         for new in columns {
             let is_replaced = |old: &&mut CopiedColumn| {
@@ -280,7 +349,16 @@ impl CopiedTable {
         }
         for mut old in std::mem::take(&mut self.columns) {
             let Some(new) = columns.iter().find(|it| it.id == old.id) else {
-                server.script(&format!("ALTER TABLE {path} DROP COLUMN {}", old.name))?;
+                if columns.iter().any(|it| name_for(&it.name) == old.name) {
+                    old.remove(server, &path)?;
+                } else {
+                    // New rows would otherwise share a value, which a unique index might mind.
+                    server.script(&format!(
+                        "ALTER TABLE {path} ALTER {} DROP DEFAULT",
+                        old.name
+                    ))?;
+                    self.departed_columns.push(old);
+                }
                 continue;
             };
             if old.name != name_for(&new.name) {
@@ -289,8 +367,9 @@ impl CopiedTable {
             kept.push(old);
         }
         for new in columns {
-            let wanted = CopiedColumn::new(new);
+            let mut wanted = CopiedColumn::new(new);
             let Some(place) = kept.iter().position(|it| it.id == new.id) else {
+                wanted.actual = self.type_of_next_column(server, wanted.actual, widenings)?;
                 let (name, kind, earlier) = (
                     &wanted.name,
                     wanted.actual.sql(),
@@ -308,6 +387,20 @@ impl CopiedTable {
             self.columns.push(column);
         }
         Ok(())
+    }
+
+    /// A column that no commit has cannot be widened ahead of the transaction, so it starts wide enough.
+    fn type_of_next_column(
+        &self,
+        server: &Server,
+        least: ColumnType,
+        widenings: &[Retyping],
+    ) -> Result<ColumnType> {
+        let select = "SELECT relnatts FROM pg_catalog.pg_class WHERE oid = $1";
+        let last: i16 = server.query(select, &[&self.oid])?[0].get(0);
+        let own =
+            (widenings.iter()).filter(|it| (Some(it.table), it.column) == (self.oid, last + 1));
+        Ok(own.fold(least, |kind, it| kind.joined_with(it.to)))
     }
 }
 
@@ -333,7 +426,7 @@ impl CopiedColumn {
     ) -> Result<()> {
         self.id = new.id.clone();
         self.declare(server, table, ColumnType::declared_as(&new.declared_type))?;
-        self.change_type(server, table, self.actual.widened_for(&new.earlier_value))?;
+        self.widen(server, table, self.actual.widened_for(&new.earlier_value))?;
         let (name, kind, earlier) = (
             &self.name,
             self.actual.sql(),
@@ -347,23 +440,23 @@ impl CopiedColumn {
 
     fn declare(&mut self, server: &Server, table: &str, declared: ColumnType) -> Result<()> {
         if self.declared != declared {
-            self.change_type(server, table, ColumnType::Text)?;
+            self.widen(server, table, self.actual.joined_with(declared))?;
             self.declared = declared;
             self.is_converting = true;
         }
         Ok(())
     }
 
-    pub fn change_type(&mut self, server: &Server, table: &str, to: ColumnType) -> Result<()> {
+    pub fn widen(&mut self, server: &Server, table: &str, to: ColumnType) -> Result<()> {
         if self.actual != to {
-            readers::wait_before_rewriting(server, table)?;
-            let (name, kind) = (&self.name, to.sql());
-            server.script(&format!(
-                "ALTER TABLE {table} ALTER {name} DROP DEFAULT, ALTER {name} TYPE {kind} USING {name}::text::{kind}"
-            ))?;
+            Retyping::of(server, table, &self.name, to)?.make_in_a_new_table(server)?;
             self.actual = to;
         }
         Ok(())
+    }
+
+    fn remove(self, server: &Server, table: &str) -> Result<()> {
+        server.script(&format!("ALTER TABLE {table} DROP COLUMN {}", self.name))
     }
 
     fn rename(&mut self, server: &Server, table: &str, name: String) -> Result<()> {

@@ -11,12 +11,14 @@
 //! | `oversize` | the rows that do not fit their table |
 //! | `layout` | tables' and columns' names, and following a migration |
 //! | `values` | SQLite's values in PostgreSQL's types |
+//! | `retyping`, `readers` | changing a column's type while others read it |
 //! | `server` | the connection |
 
 mod copy;
 mod layout;
 mod oversize;
 mod readers;
+mod retyping;
 mod rows;
 mod server;
 mod stored;
@@ -30,7 +32,7 @@ use std::{
 use circlestore::{Device, Error};
 use serde_json::json;
 
-use self::{copy::PostgresCopy, server::Address};
+use self::{copy::PostgresCopy, retyping::Retyping, server::Address};
 use super::{
     FeedArguments,
     following::{FeedFollower, Step, warn},
@@ -60,15 +62,20 @@ pub enum PostgresError {
     OtherCopy { name: String, store: String },
     #[error("some rows of {0} are too large for that table or one of its indexes, and are in {table} instead; all else is up to date", table = oversize::OVERSIZE)]
     Incomplete(String),
+    /// The transaction must be undone, and made again after this.
+    #[error("a column must become {}", .0.to.sql())]
+    MustWiden(Retyping),
 }
 
 impl PostgresError {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Unreachable(_) => "PostgresUnreachable",
-            Self::Refused(_) | Self::Insecure | Self::OtherCopy { .. } | Self::Incomplete(_) => {
-                "PostgresUnusable"
-            }
+            Self::Refused(_)
+            | Self::MustWiden(_)
+            | Self::Insecure
+            | Self::OtherCopy { .. }
+            | Self::Incomplete(_) => "PostgresUnusable",
         }
     }
 }

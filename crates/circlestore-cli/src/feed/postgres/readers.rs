@@ -1,16 +1,13 @@
-//! Waiting for other people's transactions before a change of type.
-//!
-//! That rewrites its table, which every older snapshot then finds empty. So it waits for the transactions that have a
-//! snapshot, and for those that have read any of the copy's tables. A snapshot that is taken later, and before the
-//! commit, is not protected: waiting for those too would never end in a busy database.
+//! Waiting for other people's transactions before a [change of type](super::retyping).
 
 use std::{thread, time::Duration};
 
 use tokio_postgres::error::SqlState;
 
-use super::{layout::KEY_PREFIX, server::Server};
+use super::server::Server;
 use crate::Result;
 
+const FIRST_LOCK_TIMEOUT_MS: i32 = 500;
 const PAUSE: Duration = Duration::from_millis(200);
 
 /// Names each snapshot that someone holds in this database, and that is in `$1` unless that is NULL.
@@ -28,27 +25,8 @@ const SNAPSHOTS: &str = "SELECT snapshot FROM pg_catalog.pg_stat_activity JOIN p
           WHERE NOT waiting.granted AND behind.pid = ANY (pg_blocking_pids(waiting.pid)))
         TABLE behind)";
 
-pub fn wait_before_rewriting(server: &Server, table: &str) -> Result<()> {
-    if is_first_rewrite_of_committed_rows(server, table)? {
-        // A long report ends first, so that the snapshots from meanwhile count. They could not finish behind the locks.
-        server.script("SAVEPOINT draining")?;
-        lock_all_tables(server)?;
-        server.script("ROLLBACK TO draining; RELEASE draining")?;
-        wait_for_snapshots(server)?;
-    }
-    lock_all_tables(server)
-}
-
-/// Later ones hold the locks already. Older snapshots rightly find a table empty that this transaction has created.
-fn is_first_rewrite_of_committed_rows(server: &Server, table: &str) -> Result<bool> {
-    let select = "SELECT set_config('circlestore.has_rewritten', 'yes', true) FROM pg_catalog.pg_depend
-        WHERE (classid, objid, refclassid) = ('pg_class'::regclass, to_regclass($1), 'pg_namespace'::regclass)
-          AND xmin::text <> (txid_current() % 4294967296)::text
-          AND current_setting('circlestore.has_rewritten', true) IS DISTINCT FROM 'yes'";
-    Ok(!server.query(select, &[&table])?.is_empty())
-}
-
-fn wait_for_snapshots(server: &Server) -> Result<()> {
+/// Waits for those that are held now. A later one has the copy's last commit.
+pub fn wait_for_snapshots(server: &Server) -> Result<()> {
     let mut awaited: Option<Vec<String>> = None;
     loop {
         // PostgreSQL otherwise repeats its first answer until the transaction ends.
@@ -63,26 +41,18 @@ fn wait_for_snapshots(server: &Server) -> Result<()> {
     }
 }
 
-/// It lets go of its locks before a reader that needs one of them would fail as deadlocked.
-fn lock_all_tables(server: &Server) -> Result<()> {
-    let tables = "SELECT string_agg(conrelid::regclass::text, ', ') FROM pg_catalog.pg_constraint
-        WHERE connamespace = to_regnamespace($1) AND starts_with(conname, $2)";
-    let Some(tables) =
-        server.query(tables, &[&server.schema(), &KEY_PREFIX])?[0].get::<_, Option<String>>(0)
-    else {
-        return Ok(());
-    };
-    server.script("SET LOCAL lock_timeout = 500")?;
-    let (lock, busy) = (format!("LOCK {tables}"), [SqlState::LOCK_NOT_AVAILABLE]);
-    while server.attempt(&lock, &[], &busy)?.is_some() {
+/// New readers of the table queue behind this, so it lets them pass now and then. It waits twice as long each time,
+/// and so in the end outlasts the longest of them.
+pub fn lock(server: &Server, table: &str) -> Result<()> {
+    let (lock, busy) = (format!("LOCK {table}"), [SqlState::LOCK_NOT_AVAILABLE]);
+    let mut timeout = FIRST_LOCK_TIMEOUT_MS;
+    loop {
+        server.script(&format!("SET LOCAL lock_timeout = {timeout}"))?;
+        if server.attempt(&lock, &[], &busy)?.is_none() {
+            return server.script("SET LOCAL lock_timeout = 0");
+        }
         server.check_stop()?;
         thread::sleep(PAUSE);
-        // A reader that waits for an earlier step of this transaction will never finish. Only a wait
-        // with no timeout lets PostgreSQL find that deadlock.
-        server.script(
-            "SELECT set_config('lock_timeout', '0', true) FROM pg_catalog.pg_locks
-             WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))",
-        )?;
+        timeout = timeout.saturating_mul(2);
     }
-    server.script("SET LOCAL lock_timeout = 0")
 }

@@ -105,7 +105,7 @@ fn upsert(
         arrays.push(Vec::from_iter(
             taken.inspect(|it| kind = kind.widened_for(it)).map(text_of),
         ));
-        column.change_type(server, &path, kind)?;
+        column.widen(server, &path, kind)?;
         names.push(column.name.clone());
         sources.push(format!("unnest(${}::text[])", place + 2));
         aliases.push(format!("value_{place}"));

@@ -9,6 +9,7 @@ use std::{
 };
 
 use circlestore_cluster::{ClusterStorage, postgres_settings};
+use futures_util::{SinkExt, TryStreamExt};
 use tokio::{runtime::Runtime, task::JoinSet, time::timeout};
 use tokio_postgres::{
     Client, Config, NoTls, Row, SimpleQueryMessage, Socket,
@@ -197,6 +198,19 @@ impl Server {
             }
             Err(error) => Err(failure(error)),
         }
+    }
+
+    /// Gives all that one `COPY` puts out to another.
+    pub fn copy(&self, from: &str, to: &str) -> Result<()> {
+        let copying = async {
+            let rows: Vec<_> = self.client.copy_out(from).await?.try_collect().await?;
+            let mut sink = pin!(self.client.copy_in(to).await?);
+            for row in rows {
+                sink.feed(row).await?;
+            }
+            sink.finish().await
+        };
+        self.wait(copying)?.map(drop).map_err(failure)
     }
 
     /// Looks each of these tables up.

@@ -66,6 +66,7 @@ impl StoredCopy {
             }
             stored.layout.0.push(table);
         }
+        stored.layout.read_types(server)?;
         Ok(stored)
     }
 }
@@ -95,6 +96,13 @@ pub fn save(server: &Server, cursor: FeedCursor, position: i64, layout: &Layout)
     server
         .query(&update, &[&cursor.to_string(), &position, &layout])
         .map(drop)
+}
+
+/// For a transaction that changes no row.
+pub fn save_layout(server: &Server, layout: &Layout) -> Result<()> {
+    let update = format!("UPDATE {} SET layout = $1", path(server));
+    let layout = serde_json::json!(layout).to_string();
+    server.query(&update, &[&layout]).map(drop)
 }
 
 /// Shows other devices that the copy is being kept.

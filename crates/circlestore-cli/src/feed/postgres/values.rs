@@ -7,7 +7,7 @@ use circlestore::Value;
 use data_encoding::HEXLOWER;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ColumnType {
     Bigint,
     Double,
@@ -49,6 +49,15 @@ impl ColumnType {
                 Self::Numeric
             }
             _ => Self::Text,
+        }
+    }
+
+    /// The narrowest type that holds the values of both.
+    pub fn joined_with(self, other: Self) -> Self {
+        match (self, other) {
+            _ if self == other => self,
+            (Self::Bytea | Self::Text, _) | (_, Self::Bytea | Self::Text) => Self::Text,
+            _ => Self::Numeric,
         }
     }
 

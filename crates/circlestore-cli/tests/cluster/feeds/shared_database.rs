@@ -20,6 +20,9 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         copying_again_keeps_views_indexes_and_unused_foreign_keys,
         tables_that_a_restored_layout_does_not_match_are_copied_again,
         an_index_outlasts_a_new_key_behind_an_unread_migration,
+        indexes_outlast_replacements_behind_an_unread_migration,
+        a_change_of_type_fires_no_trigger_and_stops_at_a_foreign_key,
+        columns_are_added_converted_and_widened_in_one_run,
         no_commit_has_half_of_a_write_while_a_circle_reloads,
     ]);
 }
@@ -129,6 +132,71 @@ fn a_new_key_keeps_indexes_and_policies(target: &Target) {
     assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
 }
 
+/// A query that has a row while this target's copy waits for snapshots.
+fn copy_waits(target: &Target) -> String {
+    format!(
+        "SELECT 1 FROM pg_stat_activity JOIN pg_locks USING (pid) WHERE application_name = 'circlestore feed'
+         AND query LIKE '%backend_xmin%' AND locktype = 'advisory' AND objid = hashtext('\"{}\"')::oid",
+        target.schema
+    )
+}
+
+fn a_change_of_type_fires_no_trigger_and_stops_at_a_foreign_key(target: &Target) {
+    let agency = about_to_change_a_type(target);
+    target.rows(
+        "CREATE TABLE heard (id bigint); ALTER TABLE heard OWNER TO circlestore;
+         CREATE FUNCTION hear() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO heard VALUES (new.id); RETURN new; END';
+         CREATE TRIGGER hear AFTER INSERT ON shift FOR EACH ROW EXECUTE FUNCTION hear();
+         CREATE TABLE invoice (shift bytea REFERENCES shift)",
+    );
+    assert_eq!(target.once(&agency.ben).error(), "PostgresUnusable");
+    target.rows("DROP TABLE invoice");
+    target.once(&agency.ben).ok();
+    assert_eq!(target.rows("SELECT id FROM heard"), ["2"]);
+    assert_eq!(target.rows("SELECT sum(hours) FROM shift"), ["15.5"]);
+}
+
+fn columns_are_added_converted_and_widened_in_one_run(target: &Target) {
+    let agency = about_to_change_a_type(target);
+    agency.migrate(
+        "ALTER TABLE shift RENAME hours TO length; ALTER TABLE shift ADD pay INTEGER DEFAULT 3",
+    );
+    agency.write("UPDATE shift SET pay = 'a\tb\\' WHERE id = 2");
+    agency.migrate(
+        "CREATE TABLE new (id INTEGER PRIMARY KEY, length REAL, pay INTEGER DEFAULT 3);
+         INSERT INTO new SELECT id, length, pay FROM shift; DROP TABLE shift; ALTER TABLE new RENAME TO shift",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows("SELECT length, pg_typeof(length), pay FROM shift ORDER BY id"),
+        ["8|double precision|3", "7.5|double precision|a\tb\\"]
+    );
+}
+
+fn indexes_outlast_replacements_behind_an_unread_migration(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE bed (id INTEGER PRIMARY KEY, ward TEXT, spare TEXT); CREATE TABLE van (plate TEXT PRIMARY KEY)",
+        &[],
+    );
+    agency.write("INSERT INTO bed VALUES (1, 'a', ''); INSERT INTO van VALUES ('old')");
+    target.once(&agency.ben).ok();
+    target.rows("CREATE UNIQUE INDEX by_ward ON bed (ward); CREATE INDEX by_plate ON van (plate)");
+    agency.migrate("CREATE TABLE other (id INTEGER PRIMARY KEY)");
+    agency.write("INSERT INTO bed VALUES (2, 'b', ''), (3, 'c', '')");
+    agency.migrate(
+        "ALTER TABLE bed DROP spare; ALTER TABLE bed DROP ward; ALTER TABLE bed ADD ward TEXT; UPDATE bed SET ward = 'w' || id;
+         DROP TABLE van; CREATE TABLE van (plate TEXT PRIMARY KEY); INSERT INTO van VALUES ('new')",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows(
+            "SELECT to_jsonb(bed) - 'circlestore_row', plate, to_regclass('by_ward'), to_regclass('by_plate')
+             FROM bed, van WHERE id = 2"
+        ),
+        [r#"{"id": 2, "ward": "w2"}|new|by_ward|by_plate"#]
+    );
+}
+
 fn a_change_of_type_waits_for_a_report(target: &Target) {
     let agency = Agency::new(
         "CREATE TABLE carer (id INTEGER PRIMARY KEY); CREATE TABLE shift (id INTEGER PRIMARY KEY, hours INTEGER)",
@@ -142,9 +210,12 @@ fn a_change_of_type_waits_for_a_report(target: &Target) {
     let report = format!(
         "BEGIN ISOLATION LEVEL REPEATABLE READ;
          DO $$ DECLARE file oid = pg_relation_filenode('shift'); BEGIN PERFORM FROM carer;
-           WHILE file = pg_relation_filenode('shift') AND NOT EXISTS (SELECT {locks} AND NOT granted) LOOP PERFORM pg_sleep(0.05); END LOOP;
+           WHILE file = pg_relation_filenode('shift') AND NOT EXISTS ({waits}) LOOP
+             PERFORM pg_sleep(0.05), pg_relation_size('shift'), pg_stat_clear_snapshot();
+           END LOOP;
          END $$;
-         SELECT sum(hours) FROM shift"
+         SELECT sum(hours) FROM shift",
+        waits = copy_waits(target)
     );
     std::thread::scope(|scope| {
         let report =
@@ -400,24 +471,52 @@ fn a_report_that_has_yet_to_read_the_copy_outlasts_a_change_of_type() {
     assert_eq!(target.rows("SELECT sum(hours) FROM shift"), ["15.5"]);
 }
 
-/// An expected failure: see journal/bugs/reports-7-a-report-finds-a-table-empty.md.
 #[test]
-#[should_panic(expected = "the report has found the table empty")]
 fn a_report_that_begins_during_a_change_of_type_finds_its_rows() {
     let nodes = Nodes::start();
     let primary = nodes.leader("postgres");
     let target = Target::new(&nodes, &primary, 0);
     let agency = about_to_change_a_type(&target);
-    // The copy commits only once the report has taken its snapshot, and waits for the table.
-    target.rows(
-        "CREATE FUNCTION hold() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(7);
-           WHILE NOT EXISTS (SELECT FROM pg_locks WHERE relation = TG_RELID AND NOT granted) LOOP PERFORM pg_sleep(0.05); END LOOP;
-           RETURN new; END $$;
-         CREATE TRIGGER hold AFTER INSERT ON shift FOR EACH ROW EXECUTE FUNCTION hold()",
-    );
-    let copy = target.start(&agency.ben, &["copy", "--once"]);
-    await_advisory_lock(&target);
-    let found = target.rows("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM shift");
-    copy.wait().ok();
-    assert_ne!(found, ["0"], "the report has found the table empty");
+    let report = |lock: u32, until: &str| {
+        target.rows(&format!(
+            "SET statement_timeout = '2min'; BEGIN ISOLATION LEVEL REPEATABLE READ;
+             DO $$ DECLARE file oid = pg_relation_filenode('shift'); BEGIN PERFORM pg_advisory_xact_lock({lock});
+               WHILE NOT ({until}) LOOP PERFORM pg_sleep(0.05), pg_relation_size('shift'); END LOOP;
+             END $$;
+             SELECT count(*), sum(hours) FROM shift"
+        ))
+    };
+    // The older report holds the copy up until the later one has its snapshot.
+    let later_has_begun = "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND objid = 8)";
+    std::thread::scope(|scope| {
+        let older = scope.spawn(|| report(7, later_has_begun));
+        await_advisory_lock(&target);
+        let copy = target.start(&agency.ben, &["copy", "--once"]);
+        eventually("the copy waits", || {
+            !target.rows(&copy_waits(&target)).is_empty()
+        });
+        let later = report(8, "file <> pg_relation_filenode('shift')");
+        assert_eq!([older.join().unwrap(), later], [["1|8"], ["1|8"]]);
+        copy.wait().ok();
+    });
+    assert_eq!(target.rows("SELECT sum(hours) FROM shift"), ["15.5"]);
+}
+
+#[test]
+fn reports_that_never_all_end_do_not_keep_a_type_from_changing() {
+    let nodes = Nodes::start();
+    let primary = nodes.leader("postgres");
+    let target = Target::new(&nodes, &primary, 0);
+    let agency = about_to_change_a_type(&target);
+    std::thread::scope(|scope| {
+        for _ in 0..3 {
+            scope.spawn(|| {
+                eventually("the write has been copied", || {
+                    target.rows("SELECT count(*), pg_sleep(3) FROM shift") == ["2|"]
+                })
+            });
+            std::thread::sleep(std::time::Duration::from_secs(1));
+        }
+        target.once(&agency.ben).ok();
+    });
 }
