@@ -36,6 +36,7 @@ mod s3;
 mod sender;
 mod stalls;
 mod status;
+mod throttling;
 
 use std::{sync::Arc, time::Duration};
 

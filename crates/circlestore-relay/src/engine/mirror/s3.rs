@@ -25,6 +25,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 use super::{
     Objects,
     stalls::{ANSWER_WITHIN, SharedLink},
+    throttling::{Throttle, patience_with},
 };
 
 const CONNECT_WITHIN: Duration = Duration::from_secs(5);
@@ -105,6 +106,7 @@ fn check_environment(builder: &AmazonS3Builder) -> Result<(), String> {
 struct Http(
     Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
     Arc<SharedLink>,
+    Arc<Throttle>,
 );
 
 impl Http {
@@ -126,7 +128,27 @@ impl Http {
             .wrap_connector(tcp);
         let mut client = Client::builder(TokioExecutor::new());
         let client = client.pool_timer(TokioTimer::new()).build(connector);
-        Ok(Self(client, Arc::default()))
+        Ok(Self(client, Arc::default(), Arc::default()))
+    }
+
+    /// Returns the answer, and how long to bear with it if it says that the server is busy.
+    async fn send_once(
+        &self,
+        request: HttpRequest,
+    ) -> Result<(HttpResponse, Option<Duration>), HttpError> {
+        let sent = request.body().content_length();
+        let answer = self.1.await_answer(sent, self.0.request(request)).await;
+        let (head, mut body) = to_be_retried(answer)?.into_parts();
+        let (coming, mut bytes) = (hyper::body::Body::size_hint(&body).lower(), Vec::new());
+        loop {
+            let next = self.1.await_bytes(coming as usize, body.frame()).await;
+            match to_be_retried(next.map(Option::transpose))? {
+                Some(frame) => bytes.extend_from_slice(&frame.into_data().unwrap_or_default()),
+                None => break,
+            }
+        }
+        let patience = patience_with(head.status, &bytes);
+        Ok((HttpResponse::from_parts(head, bytes.into()), patience))
     }
 }
 
@@ -139,17 +161,7 @@ impl HttpConnector for Http {
 #[async_trait]
 impl HttpService for Http {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let sent = request.body().content_length();
-        let answer = self.1.await_answer(sent, self.0.request(request)).await;
-        let (head, mut body) = to_be_retried(answer)?.into_parts();
-        let (coming, mut bytes) = (hyper::body::Body::size_hint(&body).lower(), Vec::new());
-        loop {
-            let next = self.1.await_bytes(coming as usize, body.frame()).await;
-            match to_be_retried(next.map(Option::transpose))? {
-                Some(frame) => bytes.extend_from_slice(&frame.into_data().unwrap_or_default()),
-                None => return Ok(HttpResponse::from_parts(head, bytes.into())),
-            }
-        }
+        self.2.send(|| self.send_once(request.clone())).await
     }
 }
 
