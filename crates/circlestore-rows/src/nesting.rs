@@ -11,6 +11,7 @@
 
 use std::ops::Range;
 
+use rusqlite::ffi;
 use sqlite3_parser::lexer::{
     Splitter,
     sql::{
@@ -19,7 +20,7 @@ use sqlite3_parser::lexer::{
     },
 };
 
-use crate::{Error, Result};
+use crate::{Error, Result, schema::has_a_runaway_comment};
 
 /// The most for one statement of the app, on top of what the schema's views add. It decides no
 /// verdict, so it may differ between builds. A unit takes about 550 bytes of stack on x86-64. A
@@ -45,6 +46,13 @@ pub(crate) fn screen(sql: &str) -> Result<()> {
     // one.
     if sql.contains('\0') {
         std::ffi::CString::new(sql).map_err(|nul| Error::InvalidSql(nul.into()))?;
+    }
+    // So it would behind a comment whose line ends in a carriage return alone.
+    if has_a_runaway_comment(sql) {
+        let problem = "a comment's line ends in a carriage return alone, so SQLite would skip the lines after it";
+        let code = ffi::Error::new(ffi::SQLITE_ERROR);
+        let error = rusqlite::Error::SqliteFailure(code, Some(problem.into()));
+        return Err(Error::InvalidSql(error));
     }
     if is_shallow(sql) {
         Ok(())

@@ -1,5 +1,6 @@
 //! Cutting SQL into statements, and finding the BEGIN and COMMIT that the library does not take.
 
+use circlestore::schema::has_a_runaway_comment;
 use sqlite3_parser::lexer::{
     Splitter,
     sql::{TokenType, TokenType::*, Tokenizer},
@@ -106,7 +107,10 @@ fn next_token(text: &str) -> Option<(Option<TokenType>, usize)> {
     // The tokenizer panics on an empty text.
     let text = Some(text).filter(|text| !text.is_empty())?;
     let (token, length) = Tokenizer::new().split(text.as_bytes()).ok()?;
-    (length > 0 && text.is_char_boundary(length)).then_some((token.map(|(_, kind)| kind), length))
+    let read = text.get(..length).filter(|it| !it.is_empty())?;
+    // Skipping such a comment would keep it from the library, which refuses it.
+    (token.is_some() || !has_a_runaway_comment(read))
+        .then_some((token.map(|(_, kind)| kind), length))
 }
 
 fn kind(tokens: &[TokenType]) -> StatementKind {

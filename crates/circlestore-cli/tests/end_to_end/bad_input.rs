@@ -365,6 +365,25 @@ fn a_device_names_a_relay_that_talks_nonsense_and_keeps_its_writes() {
 }
 
 #[test]
+fn a_script_whose_comment_hides_its_next_lines_is_refused() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, "CREATE TABLE plot (id TEXT PRIMARY KEY)");
+    let harmless = "-- plots\r\nINSERT INTO plot /* \r */ VALUES ('-- \rnorth');\r-- the end\r";
+    ada.run_with_input(&["sql"], harmless).ok();
+    for script in [
+        "-- plots\rINSERT INTO plot VALUES ('south');\r",
+        "INSERT INTO plot VALUES ('east');\r-- more\rINSERT INTO plot VALUES ('west');\r",
+        "DELETE FROM plot -- only one\rWHERE id = 'south'",
+    ] {
+        let ran = ada.run_with_input(&["sql"], script);
+        assert_eq!(ran.error(), "InvalidSql", "{script:?}");
+        assert!(ran.stdout.contains("carriage return"), "{}", ran.stdout);
+    }
+    assert_eq!(ada.count("plot"), 1);
+}
+
+#[test]
 fn a_file_that_sqlite_would_misread_is_refused_with_the_cause() {
     let site = Site::new();
     let relay = site.relay();

@@ -80,6 +80,7 @@ use install::StepKind;
 pub(crate) use install::sorting;
 pub use key_history::TrueSummary;
 pub use mark::SchemaMark;
+pub use proofreading::has_a_runaway_comment;
 
 pub use model::*;
 pub use notes::{Difference, SchemaNote};

@@ -2,11 +2,14 @@
 //!
 //! Only a file's author is held to this, so it decides no verdict.
 
+use std::ops::Range;
+
 use sqlite3_parser::lexer::sql::TokenType::{TK_BEGIN, TK_COMMIT, TK_END};
 
 use super::{
     Schema, SchemaErrors, parse::source::SchemaSource, problem::Problem, report::ProblemReport,
 };
+use crate::nesting;
 
 impl Schema {
     /// Fails if a schema or a migration has no statement, hides one in a comment by its line ends, has a
@@ -38,6 +41,20 @@ impl Schema {
         }
         report.conclude(sql)
     }
+}
+
+/// Whether a `--` comment goes on past a carriage return, and so hides what an editor shows as further lines.
+pub fn has_a_runaway_comment(sql: &str) -> bool {
+    if !sql.contains('\r') || !sql.contains("--") {
+        return false;
+    }
+    let tokens = nesting::tokens(sql).map(|(_, span)| span);
+    let mut gap_start = 0;
+    let is_hiding = |span: Range<usize>| {
+        let gap = std::mem::replace(&mut gap_start, span.end)..span.start;
+        sql.get(gap).and_then(return_in_a_comment).is_some()
+    };
+    (tokens.chain(std::iter::once(sql.len()..sql.len()))).any(is_hiding)
 }
 
 /// Where a `--` comment goes on past a carriage return, in text that holds only comments and spaces.
