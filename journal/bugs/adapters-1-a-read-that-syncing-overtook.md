@@ -1,6 +1,6 @@
 # adapters-1: a Python migration erased a correction that came between its query and its first ALTER
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by.** Independent testing of clients and connectors.
 
@@ -15,7 +15,7 @@ Hashing the tables at each query would cost a scan of them.
 
 **Cost.** Each query outside a transaction hashes its rows, which was not timed. A migration repeats those queries.
 
-**What is left.** It keeps 256 queries, and 256 answers of each. Older answers, and those of a query that uses the time or chance, are checked only from the migration's start. Keeping all would let a connection that only reads grow for ever, and refusing for want of them would refuse every long conversion.
-`test_the_first_of_very_many_lookups_is_checked_too` is an expected failure.
+**The rest.** That fix kept only 256 queries, and 256 answers of each, and passed over a query that uses the time or chance. Now nothing is forgotten: at 10,000 answers the connection hashes their tables, and keeps no more answers from those.
+That is one scan of each table between two transactions. The device's position alone would need no scan, but would refuse a long conversion after a write to any table. So it serves only for a query that varies by itself, whose answer proves nothing.
 
 **Attacked.** A new tester found eight faults in this fix and its neighbours, which [afresh-1](afresh-1-to-9-faults-in-the-drivers-fixes.md) lists.

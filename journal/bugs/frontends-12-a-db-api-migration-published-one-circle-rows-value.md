@@ -1,6 +1,6 @@
 # frontends-12: a DB-API migration published one circle row's value
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by.** Independent testing of clients and connectors.
 
@@ -14,6 +14,5 @@ Status: partly fixed.
 
 **Cost.** Some backfills from a key must be ordinary writes.
 
-**What is left.** A value that the app has taken from a circle, and binds as a whole backfill. The driver cannot see where a value came from. Refusing all values would refuse `SET kind = 'visit'`, the usual revision.
-Refusing those that equal something that the connection has read would miss any that the app has changed, and refuse a constant that a row happens to have.
-`test_a_value_that_came_from_a_circle_is_not_bound_into_a_backfill` is an expected failure.
+**The rest.** The driver cannot see where a value came from. Refusing all values would refuse `SET kind = 'visit'`, the usual revision. Refusing those that equal something that the connection has read would miss any that the app has changed.
+So once a connection has read a table of circles, each value in its migrations needs `mark_public`. The mark names values and not statements, since Alembic writes most statements itself, and a statement can have a constant beside a secret.

@@ -140,6 +140,13 @@ impl Sql {
         })
     }
 
+    /// How far in the store's log the rows are that queries now see.
+    fn rows_position(&self, python: Python<'_>) -> PyResult<u64> {
+        call(python, || {
+            Ok(self.device.native()?.device().rows_position()?.0)
+        })
+    }
+
     /// Identifies the store's rows in those of these names that are tables or views.
     fn rows_read(&self, python: Python<'_>, names: Vec<String>) -> PyResult<RowsRead> {
         call(python, || {

@@ -20,6 +20,7 @@ from typing import Any, Self, Unpack
 from . import statements
 from .aio import Folder, Options
 from .blocking import Device
+from .circle_reads import CircleReads
 from .generated.circlestore_uniffi import CirclestoreError
 from .lone_reads import LoneReads
 from .migration import Changes, Done, Migration, Step
@@ -168,7 +169,10 @@ class Connection:
         # How many of the migration's steps came before the transaction. `sqlite3` would have committed them.
         self._steps_before = 0
         self._has_begun = False
-        self._lone_reads = LoneReads()
+        # Those that were given alone. A migration shares the list.
+        self._comments: list[str] = []
+        self._lone_reads = LoneReads(self._sql)
+        self._circle_reads = CircleReads()
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
@@ -239,6 +243,13 @@ class Connection:
     def executescript(self, script: str) -> "Cursor":
         return Cursor(self).executescript(script)
 
+    def mark_public(self, *values: Any) -> None:
+        """Lets this connection's migrations have these values although it has read circles' rows.
+
+        The whole store reads a migration. So give it the app's own constants, and nothing that came from a query.
+        """
+        self._circle_reads.mark_public(_with_dates_as_text(values))
+
     def commit(self) -> None:
         """Makes the transaction durable on this device. References are checked now.
 
@@ -291,10 +302,11 @@ class Connection:
             self._forget_lone_reads()
         self._has_begun = self._is_explicit = self._has_failed = self._is_immediate = self._has_just_seen_schema = False
         self._steps, self._steps_before, self._savepoints = [], 0, []
+        self._comments = []
         return ended
 
     def _forget_lone_reads(self) -> None:
-        self._lone_reads = LoneReads()
+        self._lone_reads = LoneReads(self._sql)
 
     def _require_no_failure(self) -> None:
         if self._has_failed:
@@ -342,6 +354,8 @@ class Connection:
             return self._run_on_rows(statement, values)
         if kind is Kind.SCHEMA:
             self._change_schema(statement)
+        elif kind is Kind.COMMENT:
+            self._comments += statement.comments
         elif kind is Kind.COMMIT:
             self.commit()
         elif kind is Kind.ROLLBACK:
@@ -370,18 +384,17 @@ class Connection:
         elif self._migration is not None and not self._migration.is_filled_by(statement):
             self._send_additions()
         if statement.is_bookkeeping and not is_read:
-            self._become_migration()
+            self._become_migration(statement)
         is_alone = not self._has_begun and (is_read or self._autocommits)
         if self._migration is not None:
             done = self._run_in_migration(self._migration, statement, values)
         elif is_read and is_alone:
-            done = self._sql.query(statement.sql, values, AS_TUPLES)
-            if not statement.reads_schema:
-                self._lone_reads.add(statement.sql, values, done[1])
+            done = self._lone_reads.query(statement, values)
         else:
             done = self._run_in_write(statement, values, is_alone)
         if self._migration is None and not statement.reads_schema and (self._has_begun or self._is_revising):
-            self._steps.append(Step.of(statement, values, done))
+            self._steps.append(Step.of(statement, values, done)._replace(tables_read=self._circle_reads.tables))
+        self._circle_reads.note(statement)
         if is_alone and not is_read:
             self._commit_or_undo()
         return done
@@ -413,7 +426,7 @@ class Connection:
         try:
             if statement.kind is Kind.WRITE:
                 self._begin()
-            return migration.run(statement, values)
+            return migration.run(statement, values, self._circle_reads)
         except CirclestoreError as error:
             if statement.kind is Kind.WRITE and error.name != "BadArgument" and not self._savepoints:
                 del migration.steps[self._steps_before :]
@@ -464,7 +477,7 @@ class Connection:
         self._require_a_free_name(statement)
         if self._savepoints:
             raise _error("SqlNotAllowed", "a change to the schema cannot be made inside a savepoint")
-        self._become_migration().change_schema(statement)
+        self._become_migration(statement).change_schema(statement)
         if self._autocommits and not self._has_begun:
             self.commit()
 
@@ -505,10 +518,18 @@ class Connection:
         if not self._has_just_seen_schema and self._migration is None:
             self._schema_seen, self._has_just_seen_schema = self._schema_head(), True
 
-    def _become_migration(self) -> Migration:
+    def _become_migration(self, following: Statement) -> Migration:
         """If that is refused, the open write stays as it is."""
+        reads = self._circle_reads
+        if self._migration is None:
+            query = self._transaction.execute if self._transaction else self._sql.query
+            reads.look_at_schema(lambda sql, values: query(sql, values, AS_TUPLES)[1])
+            for step in self._steps:
+                reads.require_public(step.statement, step.values, step.tables_read)
+        reads.require_public(following, (), reads.tables)
         if self._migration is None:
             migration = Migration(self.device, self._schema_seen or self._schema_head(), self._idle_timeout)
+            migration.comments = self._comments
             migration.adopt(self._steps, self._transaction, self._lone_reads)
             self._transaction, self._migration, self._steps = None, migration, migration.steps
         return self._migration

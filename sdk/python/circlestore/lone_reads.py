@@ -1,20 +1,17 @@
 """The queries that a connection has made since its last transaction, on which a migration may rest."""
 
 import marshal
-import re
 from collections.abc import Callable, Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
-from . import statements
 from .generated.circlestore_uniffi import CirclestoreError
+from .statements import Statement
 from .values import AS_TUPLES
 
 Rows = list[tuple[Any, ...]]
 
-_MOST_QUERIES = 256
-_MOST_ANSWERS_OF_EACH = 256
-# What gives another answer with the same rows.
-_VARIES = re.compile(r"'now'|\bcurrent_(time|date)|\b(random|randomblob|uuid7)\s*\(|\b(date|time|datetime|julianday|unixepoch)\s*\(\s*\)", re.IGNORECASE)
+# Hashing a table costs a scan of it, so a connection does that only after this many different queries.
+_MOST_ANSWERS = 10_000
 
 
 def answer_of(rows: Rows) -> int | None:
@@ -23,43 +20,61 @@ def answer_of(rows: Rows) -> int | None:
     return hash(marshal.dumps(rows, 2)) if rows else None
 
 
-class LoneReads:
-    """Each query stands first as its answers, and from the start of a migration as a hash of its tables."""
+class _Read(NamedTuple):
+    statement: Statement
+    values: Sequence[Any]
+    answer: int | None
+    progress: object
+    """How far the device had come, if the query can give another answer from the same rows."""
 
-    def __init__(self) -> None:
-        self._answers: dict[str, dict[str, tuple[Sequence[Any], int | None]]] = {}
+
+class LoneReads:
+    """Each query stands first as its answer, and then as a hash of its tables. None is forgotten."""
+
+    def __init__(self, sql: Any) -> None:
+        self._sql = sql
+        self._reads: dict[tuple[str, str], _Read] = {}
         self._hashes: list[tuple[list[str], Any]] = []
+        self._hashed: set[str] = set()
         self._has_changed = False
 
     @property
     def names(self) -> list[str]:
-        return [name for names, _ in self._hashes for name in names]
+        return list(self._hashed)
 
-    def add(self, sql: str, values: Sequence[Any], rows: Rows) -> None:
-        answers = self._answers[sql] = self._answers.pop(sql, {})
-        answers[repr(values)] = values, answer_of(rows)
-        if len(answers) > _MOST_ANSWERS_OF_EACH:
-            del answers[next(iter(answers))]
-        if len(self._answers) > _MOST_QUERIES:
-            del self._answers[next(iter(self._answers))]
+    def query(self, statement: Statement, values: Sequence[Any]) -> Any:
+        """Runs a query, and keeps what will show whether its rows have changed."""
+        if statement.reads_schema or statement.tables <= self._hashed:
+            return self._sql.query(statement.sql, values, AS_TUPLES)
+        progress = self._progress() if statement.varies else None
+        done = self._sql.query(statement.sql, values, AS_TUPLES)
+        self._reads[statement.sql, repr(values)] = _Read(statement, values, answer_of(done[1]), progress)
+        if len(self._reads) > _MOST_ANSWERS:
+            self.settle(self._sql.rows_read)
+        return done
 
-    def settle(self, hash_rows: Callable[[list[str]], Any], sql: Any) -> None:
+    def settle(self, hash_rows: Callable[[list[str]], Any]) -> None:
         """Hashes the queries' tables, and then checks that the answers are still those that the app got."""
-        asked, self._answers = self._answers, {}
-        names = statements.names_in(asked)
-        rows, no_tables = hash_rows(names), sql.rows_read([])
+        reads = list(self._reads.values())
+        names = list({name for it in reads for name in it.statement.tables})
+        rows = hash_rows(names)
         if names:
             self._hashes.append((names, rows))
-        for query, answers in asked.items():
-            if not _VARIES.search(query) and any(_answers_otherwise(sql, query, *it) for it in answers.values()):
-                self._has_changed |= sql.rows_read(statements.names_in([query])) != no_tables
+            progress, no_tables = self._progress(), self._sql.rows_read([])
+            changed = {it.statement.tables for it in reads if it.progress != progress and self._answers_otherwise(it)}
+            self._has_changed |= any(self._sql.rows_read(list(it)) != no_tables for it in changed)
+        self._hashed.update(names)
+        self._reads = {}
 
-    def are_stale(self, sql: Any) -> bool:
-        return self._has_changed or any(sql.rows_read(names) != rows for names, rows in self._hashes)
+    def are_stale(self) -> bool:
+        return self._has_changed or any(self._sql.rows_read(names) != rows for names, rows in self._hashes)
 
+    def _progress(self) -> object:
+        """While this stays the same, the device has neither read nor made a write."""
+        return self._sql.rows_position(), self._sql.query("SELECT max(seq) FROM circlestore_outbox", (), AS_TUPLES)[1]
 
-def _answers_otherwise(sql: Any, query: str, values: Sequence[Any], answer: int | None) -> bool:
-    try:
-        return answer_of(sql.query(query, values, AS_TUPLES)[1]) != answer
-    except CirclestoreError:
-        return True
+    def _answers_otherwise(self, read: _Read) -> bool:
+        try:
+            return answer_of(self._sql.query(read.statement.sql, read.values, AS_TUPLES)[1]) != read.answer
+        except CirclestoreError:
+            return True

@@ -15,6 +15,7 @@ from typing import Any, NamedTuple
 
 from . import statements
 from .blocking import Device
+from .circle_reads import CircleReads
 from .delete_actions import DeleteActions, deletes
 from .generated.circlestore_uniffi import CirclestoreError
 from .lone_reads import LoneReads, answer_of
@@ -54,6 +55,8 @@ class Step(NamedTuple):
     rowid: int | None = None
     change: RowChange | None = None
     """How a migration spells it, if it changes rows."""
+    tables_read: frozenset[str] = frozenset()
+    """What the connection had read by then, if it ran in an ordinary write."""
 
     @property
     def reads(self) -> bool:
@@ -77,6 +80,8 @@ class Step(NamedTuple):
 class Migration:
     steps: list[Step]
     """The changes so far, and the reads of rows on which later ones may rest."""
+    comments: Sequence[str] = ()
+    """They go at the end of its text, where some stand for a flag of `migrate`."""
 
     def __init__(self, device: Device, schema: str, idle_timeout: float):
         """`schema` names the one that the statements are written for."""
@@ -85,7 +90,7 @@ class Migration:
         self._device = device
         self._idle_timeout = idle_timeout
         self._rehearsal: Any = None
-        self._earlier_reads = LoneReads()
+        self._earlier_reads = LoneReads(device._sql)
 
     @property
     def only_adds(self) -> bool:
@@ -112,7 +117,7 @@ class Migration:
             elif not renumbered.isdisjoint(statements.names(step.statement.sql)):
                 raise _keys_were_seen()
             self.steps.append(step)
-        earlier_reads.settle(transaction.roll_back_to_rows if transaction else self._device._sql.rows_read, self._device._sql)
+        earlier_reads.settle(transaction.roll_back_to_rows if transaction else self._device._sql.rows_read)
         self._earlier_reads = earlier_reads
 
     def change_schema(self, statement: Statement) -> None:
@@ -126,14 +131,19 @@ class Migration:
             self.end_rehearsal()
             self._rehearsal = self._device._sql.rehearse(self._script(), self._idle_timeout)
 
-    def run(self, statement: Statement, values: Sequence[Any]) -> Done:
-        """Reads or changes rows."""
+    def run(self, statement: Statement, values: Sequence[Any], reads: CircleReads | None = None) -> Done:
+        """Reads or changes rows. `reads` are those of the app's connection, if the statement is new."""
         self.rehearse()
         try:
             done: Done = self._rehearsal.execute(statement.sql, values, AS_TUPLES)
             step = Step.of(statement, values, done)
             if statement.kind is Kind.WRITE:
                 step = _spelt(step, self._rehearsal)
+            if reads is not None:
+                reads.require_public(statement, values, reads.tables)
+            if reads is not None and statement.tables:
+                reads.note(statement)
+                reads.look_at_schema(partial(_query, self._rehearsal))
         except BaseException:
             self.end_rehearsal()
             raise
@@ -183,7 +193,7 @@ class Migration:
         pieces: list[str | RowChange] = []
         # The app may have learned these, and the migration will not keep them.
         passing_keys: set[str] = set()
-        for statement, changes, _, _, rowid, change in self.steps:
+        for statement, changes, _, _, rowid, change, _ in self.steps:
             if change and not passing_keys.isdisjoint(statements.tokens(" ".join(change.tokens))):
                 raise _keys_were_seen()
             if change and change.loses_rowid and changes.is_rowid_read:
@@ -203,6 +213,7 @@ class Migration:
                 f"{_MOST_ROW_BYTES} bytes in all; change many rows by one statement, or commit first"
             )
         script = "".join(f"{text}\n;\n" for text in texts)
+        script += "".join(self.comments) if script else ""
         # `migrate` judges by the text alone whether an insert might count on a deleted row's key being used again.
         gives_all_keys = sizes and not any(it.change and it.change.makes_keys for it in self.steps)
         return script + "/* keys: continue */" if gives_all_keys else script
@@ -210,10 +221,10 @@ class Migration:
     def _require_fresh_reads(self) -> Any:
         """The app may have computed its changes from rows that have changed since. Returns those that it rests on."""
         telling = self.steps[: self._end_of_telling_reads()]
-        earlier = self._earlier_reads if self._may_erase_on_a_querys_word() else LoneReads()
+        earlier = self._earlier_reads if self._may_erase_on_a_querys_word() else LoneReads(self._device._sql)
         # This comes first, so that no write can arrive unnoticed after the comparisons.
         read = self._device._sql.rows_read(earlier.names + statements.names_in(it.statement.sql for it in telling))
-        if earlier.are_stale(self._device._sql):
+        if earlier.are_stale():
             raise _read_is_stale()
         changes = [it for it in self.steps if it.change and not it.statement.is_bookkeeping]
         with self._begun_again() as again:

@@ -59,7 +59,7 @@ def row_change(statement: Statement, values: Sequence[Any], rowid: int | None, q
     tokens = [it for it in statements.tokens(statement.sql) if it != ";"]
     if has_circles_rows(statement.table, query):
         _require_no_private_values(tokens, {name for (name,) in query(_IDENTIFYING, [statement.table])})
-    tokens = _with_values(tokens, values)
+    tokens = with_values(tokens, values)
     end = find(tokens, "RETURNING") or len(tokens)
     tokens, returning = tokens[:end], tokens[end:]
     makes_keys = has_hidden_key = displaces = False
@@ -156,7 +156,7 @@ def _can_single_out_a_row(tokens: list[str], identifying: set[str]) -> bool:
     return False
 
 
-def _with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
+def with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
     """Numbers the parameters as SQLite does."""
     spelt: list[str] = []
     numbers: dict[str, int] = {}
@@ -164,23 +164,23 @@ def _with_values(tokens: list[str], values: Sequence[Any]) -> list[str]:
     for token in tokens:
         if statements.is_parameter(token):
             number = int(token[1:] or highest + 1) if token[0] == "?" else numbers.setdefault(token, highest + 1)
-            highest, token = max(highest, number), _literal(values[number - 1])
+            highest, token = max(highest, number), literal(values[number - 1])
         spelt.append(token)
     return spelt
 
 
-def _literal(value: Any) -> str:
+def literal(value: Any) -> str:
     match value:
         case None:
             return "NULL"
         case int() | float() if value < 0:
-            return f"(-{_literal(-value)})"
+            return f"(-{literal(-value)})"
         case int():
             return str(int(value))
         case float():
             return "9e999" if math.isinf(value) else repr(float(value))
         case str() if "\0" in value:
-            return "(" + " || char(0) || ".join(map(_literal, value.split("\0"))) + ")"
+            return "(" + " || char(0) || ".join(map(literal, value.split("\0"))) + ")"
         case str():
             return "'" + value.replace("'", "''") + "'"
     return f"x'{bytes(value).hex()}'"
@@ -201,9 +201,9 @@ def _give_key(tokens: list[str], values_at: int | None, columns: list[str], key:
     if len(rows) > 1:
         return place is not None and all(tokens[_items(tokens, at)[place].start].upper() != "NULL" for at in rows)
     if place is not None:
-        tokens[_items(tokens, rows[0])[place]] = [_literal(rowid)]
+        tokens[_items(tokens, rows[0])[place]] = [literal(rowid)]
     elif names_at is not None:
-        tokens[rows[0] + 1] = f"{_literal(rowid)}, {tokens[rows[0] + 1]}"
+        tokens[rows[0] + 1] = f"{literal(rowid)}, {tokens[rows[0] + 1]}"
         tokens[names_at + 1] = f"{quoted(key)}, {tokens[names_at + 1]}"
     return True
 

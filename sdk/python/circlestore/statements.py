@@ -18,6 +18,11 @@ _TOKEN = re.compile(
 
 _CAPITALS = str.maketrans(string.ascii_lowercase, string.ascii_uppercase)
 _SCHEMA_WORD = re.compile(r"PRAGMA(_\w+)?|SQLITE_(TEMP_)?(MASTER|SCHEMA)")
+_VARIES = re.compile(
+    r"""'now' | \bcurrent_(time|date) | \b(random|randomblob|uuid7)\s*\(
+      | \b(date|time|datetime|julianday|unixepoch)\s*\(\s*\) | \bstrftime\s*\(\s*'[^']*'\s*\)""",
+    re.VERBOSE | re.IGNORECASE,
+)
 
 # The library decides these itself. Apps set them on connecting, and are told what is in force.
 _SETTINGS = {
@@ -44,6 +49,8 @@ class Kind(enum.Enum):
     SAVEPOINT = enum.auto()
     RELEASE = enum.auto()
     ROLLBACK_TO = enum.auto()
+    COMMENT = enum.auto()
+    """Only comments, for the migration that the transaction is or becomes."""
     SEVERAL = enum.auto()
     """More than one statement."""
 
@@ -72,6 +79,10 @@ class Statement(NamedTuple):
     fills: frozenset[str | None] = frozenset()
     """What it may fill whole: the table of such a copy, or the columns of an update that picks no rows by value."""
     reads_schema: bool = False
+    tables: frozenset[str] = frozenset()
+    """Those whose rows it can show the app, and maybe other names, in capitals."""
+    varies: bool = False
+    """Whether it is a query that can give another answer from the same rows."""
     comments: tuple[str, ...] = ()
     """Those of a change of rows, since some mean something in a migration."""
     is_bookkeeping: bool = False
@@ -81,12 +92,17 @@ class Statement(NamedTuple):
 @functools.lru_cache(maxsize=1024)
 def read(sql: str) -> Statement:
     """Looks at one statement."""
+    if _has_a_runaway_comment(sql):
+        return Statement(Kind.READ, sql)
     if sum(any(token != ";" for token in tokens(piece)) for piece in split(sql)) > 1:
         return Statement(Kind.SEVERAL, sql)
     written = [token for token in tokens(sql) if token != ";"]
     words = [in_capitals(token) for token in written]
     parameters = tuple(dict.fromkeys(it for it in written if is_parameter(it) and it[0] != "?"))
+    comments = tuple(found[0] for found in _TOKEN.finditer(sql) if found[0].startswith("/*") and found[0].endswith("*/"))
     match words:
+        case [] if comments:
+            return Statement(Kind.COMMENT, sql, comments=comments)
         case ["CREATE", what, *_]:
             copies = what == "TABLE" and "SELECT" in words
             added = unquoted(words[words.index("(") - 1]) if what == "TABLE" and "(" in words else None
@@ -118,14 +134,15 @@ def read(sql: str) -> Statement:
         case ["PRAGMA", name, *_] if name in _SETTINGS:
             return Statement(Kind.READ, f"SELECT {_SETTINGS[name]} AS {name.lower()}", reads_schema=True)
     if not _writes(words):
-        return Statement(Kind.READ, sql, parameters, reads_schema=any(map(_SCHEMA_WORD.fullmatch, names(sql))))
+        reads_schema, varies = any(map(_SCHEMA_WORD.fullmatch, names(sql))), bool(_VARIES.search(sql))
+        return Statement(Kind.READ, sql, parameters, reads_schema=reads_schema, tables=tables_in(words), varies=varies)
     table, source = _target(words), next((it for it in words if it in ("SELECT", "VALUES")), None)
     copies = "INTO" in words and source == "SELECT" and not any(map(is_parameter, words))
     fills = frozenset([table] if copies else [])
     if "INTO" not in words and not any(map(is_value, condition(words))):
         fills = frozenset(map(unquoted, words[: len(words) - len(condition(words))])) - {table}
-    comments = tuple(found[0] for found in _TOKEN.finditer(sql) if found[0].startswith("/*") and found[0].endswith("*/"))
-    return Statement(Kind.WRITE, sql, parameters, table, copies=copies, fills=fills, comments=comments)
+    tables = tables_in(words) | {table or ""} if "RETURNING" in words else frozenset()
+    return Statement(Kind.WRITE, sql, parameters, table, copies=copies, fills=fills, tables=tables, comments=comments)
 
 
 def split(script: str) -> Iterator[str]:
@@ -135,8 +152,13 @@ def split(script: str) -> Iterator[str]:
         if found["token"] == ";" and complete_statement(script[start : found.end()]):
             yield script[start : found.end()]
             start = found.end()
-    if any(tokens(script[start:])):
+    if any(tokens(script[start:])) or _has_a_runaway_comment(script[start:]):
         yield script[start:]
+
+
+def _has_a_runaway_comment(sql: str) -> bool:
+    """One that goes on past a carriage return. Such a text must reach the library, which refuses it."""
+    return "\r" in sql and any(it[0].startswith("--") and "\r" in it[0].rstrip() for it in _TOKEN.finditer(sql))
 
 
 def tokens(sql: str) -> Iterator[str]:
@@ -146,6 +168,26 @@ def tokens(sql: str) -> Iterator[str]:
 def names(sql: str) -> set[str]:
     """Every word that could be a name, in capitals."""
     return {in_capitals(unquoted(token)) for token in tokens(sql) if token[0] != "'"}
+
+
+def tables_in(tokens: list[str]) -> frozenset[str]:
+    """Every name that stands where a table could be read, in capitals. Most columns' names are left out."""
+    found: set[str] = set()
+    # For each open parenthesis, whether its FROM clause is under way.
+    in_from = [False]
+    words = [in_capitals(it) for it in tokens]
+    for earlier, before, word in zip(["", "", *words], ["", *words], words):
+        if word == "(":
+            in_from.append(before in ("FROM", "JOIN") or before in (",", "(") and in_from[-1])
+        elif word == ")":
+            in_from[1:] = in_from[1:-1]
+        elif word in ("SELECT", "VALUES", "FROM", "WHERE", "GROUP", "ORDER", "LIMIT", "RETURNING"):
+            in_from[-1] = word == "FROM"
+        elif before in ("FROM", "JOIN", "IN") or before in (",", "(") and in_from[-1]:
+            found.add(unquoted(word))
+        elif before == "." and unquoted(earlier) == "MAIN":
+            found.add(unquoted(word))
+    return frozenset(found)
 
 
 def names_in(texts: Iterable[str]) -> list[str]:
@@ -177,7 +219,7 @@ def is_parameter(token: str) -> bool:
 
 
 def is_value(token: str) -> bool:
-    return is_parameter(token) or token[-1] == "'" or token[0].isdigit()
+    return is_parameter(token) or token[-1] == "'" or token.removeprefix(".")[:1].isdigit()
 
 
 def condition(tokens: list[str]) -> list[str]:

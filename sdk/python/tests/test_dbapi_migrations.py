@@ -2,7 +2,6 @@
 
 import random
 import sqlite3
-import unittest
 from contextlib import closing, suppress
 
 from circlestore import Device, dbapi
@@ -214,14 +213,30 @@ class Migrations(RelayCase):
         read = "BEGIN", "SAVEPOINT a", "SELECT grams FROM dose", "ROLLBACK TO a", "RELEASE a"
         self.assert_refused("Busy", self.commit, *read, "ALTER TABLE dose DROP grams")
 
-    @unittest.expectedFailure
     def test_the_first_of_very_many_lookups_is_checked_too(self):
-        """See journal/bugs/adapters-1-a-read-that-syncing-overtook.md."""
-        for key in range(1, 300):
-            self.ada.execute("SELECT grams FROM dose WHERE id = ?", [key])
-        self.bo_writes("UPDATE dose SET grams = 3")
-        self.ada.device.sync()
-        self.assert_refused("Busy", self.commit, "UPDATE dose SET label = '2 g' WHERE id = 1", "ALTER TABLE dose DROP grams")
+        convert = "UPDATE dose SET label = '2 g' WHERE id = 1", "ALTER TABLE dose DROP grams"
+
+        def look_up(keys):
+            for key in keys:
+                self.ada.execute(f"SELECT grams FROM dose WHERE id = {key}")
+
+        for grams, (before, after) in enumerate(((300, 300), (10_100, 10_100), (300, 10_100)), 3):
+            look_up(range(1, before))
+            self.bo_writes(f"UPDATE dose SET grams = {grams}")
+            self.ada.device.sync()
+            look_up(range(before, after))
+            self.assert_refused("Busy", self.commit, *convert)
+        look_up(range(1, 10_100))
+        self.bo_writes("INSERT INTO named VALUES ('in a table that it has not read')")
+        self.commit(*convert)
+        self.assertEqual(self.bo_reads("SELECT * FROM dose"), [[1, "2 g"]])
+
+    def test_a_query_that_uses_the_time_or_chance_is_checked_too(self):
+        for grams, rest in enumerate(("WHERE date('now') > '2000'", "ORDER BY random()"), 3):
+            self.ada.execute(f"SELECT grams FROM dose {rest}")
+            self.bo_writes(f"UPDATE dose SET grams = {grams}")
+            self.ada.device.sync()
+            self.assert_refused("Busy", self.commit, "ALTER TABLE dose DROP grams")
 
     def test_a_check_after_a_copy_is_repeated_if_the_copy_leaves_a_row_behind(self):
         for key, check in enumerate(("SELECT count(*) FROM dose", "SELECT id FROM dose EXCEPT SELECT id FROM new"), 2):
@@ -299,15 +314,53 @@ class Migrations(RelayCase):
         self.commit("BEGIN", "ALTER TABLE note ADD kind TEXT", "UPDATE note SET kind = 'N-' || id WHERE body IS NOT NULL")
         self.commit("ALTER TABLE note ADD short TEXT", "UPDATE note SET short = substr(id, 1, 8)")
 
-    @unittest.expectedFailure
-    def test_a_value_that_came_from_a_circle_is_not_bound_into_a_backfill(self):
-        """See journal/bugs/frontends-12-a-db-api-migration-published-one-circle-rows-value.md."""
+    def write_a_note(self):
         circle = self.ada.device.create_circle("Rosa")
         with self.ada:
             self.ada.execute("INSERT INTO note VALUES (?, 'a', 'a fall')", [circle])
+
+    def test_a_value_that_came_from_a_circle_is_not_bound_into_a_backfill(self):
+        self.write_a_note()
         self.ada.executescript("BEGIN; ALTER TABLE note ADD kind TEXT")
         secret = self.ada.execute("SELECT body FROM note").fetchone()
         self.assert_refused("SqlNotAllowed", self.ada.execute, "UPDATE note SET kind = ?", secret)
+
+    def test_no_way_to_read_a_circle_lets_a_value_into_a_later_migration(self):
+        self.write_a_note()
+        self.commit("CREATE VIEW shown AS SELECT body FROM note", "CREATE VIEW again AS SELECT * FROM shown")
+        for read in (
+            "SELECT body FROM again",
+            'SELECT body FROM dose JOIN given ON 0 OR 1, (main."Note")',
+            "SELECT (SELECT body FROM note), name FROM sqlite_schema",
+            "UPDATE note SET body = body RETURNING body",
+            "SELECT name FROM circlestore_circles",
+        ):
+            with self.subTest(read), closing(dbapi.connect(self.folder / "ada", online=False)) as connection:
+                connection.execute(read)
+                connection.commit()
+                with self.assertRaisesRegex(dbapi.NotSupportedError, "mark_public"):
+                    connection.execute("ALTER TABLE dose ADD kind DEFAULT 'a fall'")
+
+    def test_after_a_read_of_a_circle_no_statement_of_a_migration_has_an_unmarked_value(self):
+        self.write_a_note()
+        self.ada.execute("SELECT body FROM note")
+        add = "ALTER TABLE note ADD kind VARCHAR(20)"
+        for program in (
+            [add, "UPDATE note SET kind = length(body) WHERE body = 'a fall'"],
+            [add, "UPDATE note SET kind = .5"],
+            [add, "INSERT INTO named VALUES ('a fall')"],
+            ["INSERT INTO named VALUES ('a fall')", add],
+            ["CREATE TABLE kind (name TEXT PRIMARY KEY CHECK (name IN ('a fall')))"],
+        ):
+            self.assert_refused("SqlNotAllowed", self.commit, "BEGIN", *program)
+        self.ada.mark_public("visit", -1.5)
+        self.commit("BEGIN", add, "UPDATE note SET kind = 'visit' || -1.50")
+        self.assertEqual(self.ada.execute("SELECT kind FROM note").fetchall(), [("visit-1.5",)])
+
+    def test_values_need_no_mark_before_a_circle_is_read_or_if_the_schema_has_them(self):
+        self.commit("ALTER TABLE dose ADD note TEXT DEFAULT 'none'", "SELECT id, note FROM dose ORDER BY id, note")
+        self.commit("BEGIN", "INSERT INTO given VALUES (7, 1)", "SELECT * FROM note", "ALTER TABLE given ADD note DEFAULT 'none'")
+        self.assertEqual(self.bo_reads("SELECT * FROM given"), [[7, 1, "none"]])
 
     def test_a_migration_is_refused_if_its_delete_actions_would_differ_from_those_that_the_app_saw(self):
         self.commit("CREATE TABLE taken (id INTEGER PRIMARY KEY, dose INTEGER REFERENCES dose ON DELETE CASCADE)")
@@ -398,6 +451,10 @@ class Migrations(RelayCase):
         self.assertRaises(dbapi.IntegrityError, self.ada.executescript, script)
         self.assertRaises(dbapi.IntegrityError, self.ada.execute, "INSERT INTO named VALUES ('')")
         self.assertEqual(self.ada.execute("SELECT id FROM dose").fetchall(), [(1,), (2,)])
+
+    def test_a_script_whose_comment_hides_its_next_lines_is_refused(self):
+        for script in "-- all\rDELETE FROM dose;\r", "BEGIN -- all\r;DELETE FROM dose;", "DELETE FROM dose -- one\rWHERE 0":
+            self.assert_refused("InvalidSql", self.ada.executescript, script)
 
     def test_generated_programs_end_as_in_sqlite3(self):
         plain = sqlite3.connect(":memory:")

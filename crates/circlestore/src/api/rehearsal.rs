@@ -1,6 +1,6 @@
 //! What a driver needs to make one migration of a transaction, whose statements it is given one at a time.
 
-use circlestore_protocol::{Anchor, Hash};
+use circlestore_protocol::{Anchor, Hash, Position};
 use circlestore_rows::{RowsRead, schema::Schema};
 
 use super::{membership, transaction};
@@ -20,6 +20,12 @@ impl Device {
     #[doc(hidden)]
     pub fn declared_triggers(&self) -> Result<Vec<String>> {
         self.lock().read(|database| Ok(declared_triggers(database)))
+    }
+
+    /// How far in the store's log the rows are that queries now see.
+    #[doc(hidden)]
+    pub fn rows_position(&self) -> Result<Position> {
+        self.lock().read(|database| database.rows_position())
     }
 
     /// Identifies the store's rows in those of these names that are tables or views.

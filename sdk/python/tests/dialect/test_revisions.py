@@ -44,6 +44,28 @@ class RequiredColumnTest(fixtures.TestBase):
         assert (kinds, run("SELECT kind FROM bed").all()) == (["migrate"], [("cot",)])
 
 
+class CommentTest(fixtures.TestBase):
+    def test_a_comment_that_is_executed_alone_joins_the_revisions_migration(self, tmp_path):
+        circle = "circle TEXT NOT NULL REFERENCES circlestore_circles"
+        run(f"CREATE TABLE chart ({circle}, id TEXT, bed TEXT, PRIMARY KEY (circle, id))")
+        upgrade(
+            tmp_path,
+            "op.execute('/* sets aside: rows */')",
+            "op.create_index('one_bed', 'chart', ['circle', 'bed'], unique=True)",
+        )
+        assert "/* sets aside: rows */" in run("SELECT statements FROM circlestore_circle_migrations").scalar()
+
+
+class PublicValueTest(fixtures.TestBase):
+    def test_a_revision_that_has_read_a_circles_table_marks_its_constants(self, tmp_path):
+        run(*BEDS)
+        lines = "op.get_bind().exec_driver_sql('SELECT * FROM circlestore_circles')", "op.execute('UPDATE bed SET name = 7')"
+        with pytest.raises(exc.NotSupportedError):
+            upgrade(tmp_path, *lines)
+        upgrade(tmp_path, "op.get_bind().connection.mark_public(7)", *lines)
+        assert run("SELECT name FROM bed").all() == [("7",)]
+
+
 class OnlyRowsTest(fixtures.TestBase):
     def test_a_revision_that_changes_only_rows_is_a_migration_too(self, tmp_path):
         run(*BEDS, "CREATE TABLE alembic_version (version_num TEXT PRIMARY KEY)")
