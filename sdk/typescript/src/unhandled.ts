@@ -6,6 +6,26 @@ type Hook = (promise: unknown, reason?: unknown) => void;
 const hooks = Promise as unknown as Record<string, Hook | null | undefined>;
 const [ON_HANDLE, ON_REJECT] = Object.keys(Promise).filter((name) => /^_\w$/.test(name));
 
+let overhearers: Set<(reason: unknown, promise: unknown) => void> | undefined;
+
+/**
+ * Node emits `unhandledRejection` in every mode. But a listener counts as handling it, which would keep the process
+ * from ending, warning or getting its exit code. So this wraps `emit`, once, and leaves its answer as it is.
+ */
+function overhearNode(listener: (reason: unknown, promise: unknown) => void): () => void {
+  if (!overhearers) {
+    const emitter = process as unknown as { emit(...event: unknown[]): boolean };
+    const emit = emitter.emit;
+    overhearers = new Set();
+    emitter.emit = function (...event) {
+      if (event[0] === "unhandledRejection") overhearers?.forEach((it) => it(event[1], event[2]));
+      return emit.apply(this, event);
+    };
+  }
+  overhearers.add(listener);
+  return () => overhearers?.delete(listener);
+}
+
 export class UnhandledRejections {
   /** Each reason, under its promise where the platform names that. */
   readonly #reasons = new Map<unknown, unknown>();
@@ -21,9 +41,9 @@ export class UnhandledRejections {
         this.#unlisteners.push(() => process.off(event, listener));
       };
       on("rejectionHandled", forget);
+      // With `--unhandled-rejections=strict`, this comes first.
       on("uncaughtExceptionMonitor", (reason) => note(reason, reason));
-      // An only listener would keep Node from ending the process.
-      if (process.listenerCount("unhandledRejection")) on("unhandledRejection", note);
+      this.#unlisteners.push(overhearNode(note));
     } else if (ON_HANDLE && ON_REJECT) {
       this.#hook(ON_HANDLE, forget);
       this.#hook(ON_REJECT, (promise, reason) => note(reason, promise));
