@@ -399,8 +399,8 @@ export class Device {
   }
 
   /** Where this device stands, read with no network. */
-  status(): Promise<T.Status> {
-    return this.#run("status");
+  async status(): Promise<T.Status> {
+    return { ...(await this.#run<T.Status>("status")), evictable: this.#host.isEvictable ?? false };
   }
 
   /** Asks a relay who changed some rows or a roster, and when, as far as this device has synced. */

@@ -43,6 +43,8 @@ export interface Opening {
 }
 
 export interface Host {
+  /** Only a browser may delete a device unasked. */
+  readonly isEvictable?: boolean;
   /** Runs a command. The caller waits for the answer before it sends another. */
   run(command: Command): Promise<unknown>;
   /** A query's rows, if they can be had at once and on this thread. No command may be under way. */

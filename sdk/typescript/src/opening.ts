@@ -55,7 +55,7 @@ export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): W
       }
       const identity = (await host.run({ command: "identity" })) as Identity;
       await host.setOnline(online);
-      const device = withStanding(new Device(host, listeners, identity), () => listeners.standing);
+      const device = withStanding(new Device(host, listeners, identity), () => listeners.standing, host);
       onOpen?.(device);
       return device;
     } catch (error) {

@@ -2,6 +2,7 @@
 
 import type { Device } from "./device.js";
 import type { CirclestoreError, ErrorName } from "./error.js";
+import type { Host } from "./host.js";
 import type { Connection, DeviceEvent, OutboxItem, Unsubscribe } from "./types.js";
 
 export interface SyncStatus {
@@ -10,6 +11,8 @@ export interface SyncStatus {
   error: CirclestoreError | null;
   /** How many of this device's writes and membership changes no relay has saved yet. Null until they are counted. */
   unsaved: number | null;
+  /** Whether the browser may delete the device, and those with it. Null until that is known. */
+  isEvictable: boolean | null;
   /** Whether it is connected, and has read all that the relay has told it of. */
   isCurrent: boolean;
   /** When it last became current or stopped being so, in ms since 1970. Null if it has not been since it was opened. */
@@ -45,7 +48,7 @@ export function failedWork(device: Device): Promise<FailedWork[]> {
   return device.query(FAILED_WORK, [device.user]);
 }
 
-export type Standing = Omit<SyncStatus, "unsaved">;
+export type Standing = Omit<SyncStatus, "unsaved" | "isEvictable">;
 
 export const UNSYNCED: Standing = {
   connection: "offline",
@@ -73,21 +76,22 @@ export function standingAfter(before: Standing, event: DeviceEvent): Standing {
 /** A device keeps its standing under this key, which is the same if the hooks are bundled apart from it. */
 const STANDING = Symbol.for("circlestore standing");
 
-export function withStanding(device: Device, standing: () => Standing): Device {
-  return Object.defineProperty(device, STANDING, { value: standing });
+export function withStanding(device: Device, standing: () => Standing, host: Host): Device {
+  return Object.defineProperty(device, STANDING, { value: { standing, host } });
 }
 
 /** Calls `onStatus` with how syncing stands, and again whenever that changes. */
 export function watchSyncStatus(device: Device, onStatus: (status: SyncStatus) => void): Unsubscribe {
-  const standing: () => Standing = Reflect.get(device, STANDING);
+  const { standing, host }: { standing(): Standing; host: Host } = Reflect.get(device, STANDING);
   let [shown, unsaved]: [Standing, number | null] = [standing(), null];
-  const show = () => onStatus({ ...(shown = standing()), unsaved });
+  const show = (failure?: { error: CirclestoreError }) =>
+    onStatus({ ...(shown = standing()), ...failure, unsaved, isEvictable: host.isEvictable ?? false });
   const unsubscribe = device.subscribe(() => standing() !== shown && show());
   const unwatch = device.watch<{ items: number }>(
     "SELECT count(*) AS items FROM circlestore_outbox WHERE state = 'pending'",
     [],
     ([counted]) => ((unsaved = counted!.items), show()),
-    (error) => onStatus({ ...standing(), error, unsaved: (unsaved = null) }),
+    (error) => ((unsaved = null), show({ error })),
   );
   return () => (unsubscribe(), unwatch());
 }

@@ -98,7 +98,7 @@ export function useSyncStatus(device: Device): SyncStatus {
   useEffect(() => watchSyncStatus(device, (status) => setLatest({ device, status })), [device]);
   return latest?.device === device
     ? latest.status
-    : { ...UNSYNCED, connection: device.connection, unsaved: null };
+    : { ...UNSYNCED, connection: device.connection, unsaved: null, isEvictable: null };
 }
 
 /** What `failedWork` returns, kept current. */

@@ -90,6 +90,8 @@ export interface Status {
   revoked: boolean;
   /** An admin has suspended the device. It keeps its rows, but queries of them fail with `Suspended`. */
   suspended: boolean;
+  /** The browser has not agreed to keep the device, and may delete it with its pending writes. */
+  evictable: boolean;
   /** By circle id, and `store`. Readers at the same position have the same digest. */
   audiences: Record<
     string,

@@ -59,6 +59,18 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
       assert.ok(away.lastSyncedAt > 0 && away.lastSyncedAt <= back.lastSyncedAt);
     });
 
+    test("the status says whether the device may be evicted", async () => {
+      await place.run(adaAndBo, newStore(relay));
+      const said = await place.run(async ({ sdk, bo }) => {
+        const { isEvictable } = await new Promise((resolve) => {
+          const stop = sdk.watchSyncStatus(bo, (status) => (stop(), resolve(status)));
+        });
+        return [isEvictable, (await bo.status()).evictable];
+      });
+      // A new profile's Chromium refuses persistence.
+      assert.deepEqual(said, Array(2).fill(name === "Chromium"));
+    });
+
     test("a live query skips states inside a burst of writes, and shows its end even if the last one fails", async () => {
       await place.run(adaAndBo, newStore(relay));
       const shown = await place.run(async ({ bo }) => {

@@ -40,8 +40,12 @@ export const openHost: OpenHost = async (name, opening, hear) => {
   }
   const tab = new Tab(name, opening, hear);
   await tab.attach();
+  tab.isEvictable = !(await navigator.storage.persisted?.().catch(() => false));
   // Without this a browser may evict the device with its pending writes. One that asks its user is not waited for.
-  void navigator.storage.persist?.().catch(() => {});
+  void navigator.storage.persist?.().then(
+    (isGranted) => (tab.isEvictable = !isGranted),
+    () => {},
+  );
   return tab;
 };
 
@@ -53,6 +57,7 @@ function afterQueuedMessages(work: () => void): void {
 }
 
 class Tab implements Host {
+  isEvictable = true;
   readonly #caller = crypto.randomUUID();
   readonly #name: string;
   readonly #hear: (notice: Notice) => void;
