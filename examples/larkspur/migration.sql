@@ -18,8 +18,12 @@ ALTER TABLE dose ADD COLUMN what TEXT;
 -- The app keeps a user's id in `carer`, since two can share a name. This is who must hear that her shift was taken over.
 ALTER TABLE visit ADD COLUMN taken_from TEXT;
 
--- Who made a visit. She need not be the one whose claim to it won.
-ALTER TABLE visit ADD COLUMN done_by TEXT;
+-- Who made a visit. She need not be the one whose claim to it won, and two who both went each have a row.
+CREATE TABLE attendance ( /* write: author(nurse) */ /* delete: admins */
+  id    TEXT PRIMARY KEY DEFAULT (uuid7()),
+  visit TEXT NOT NULL REFERENCES visit ON DELETE CASCADE,
+  nurse TEXT REFERENCES circlestore_users
+);
 
 -- Deleting a patient or a visit sets her team's records aside, so only the office may.
 ALTER TABLE patient SET RULES /* delete: admins */;

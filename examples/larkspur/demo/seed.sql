@@ -17,8 +17,8 @@ INSERT INTO supply (name, quantity) VALUES
 WITH list (patient, drug, dosage) AS (VALUES
   ('rosa', 'Warfarin', '5 mg, evenings'), ('rosa', 'Metoprolol', '25 mg, twice daily'),
   ('walt', 'Metformin', '500 mg, with meals'))
-INSERT INTO medication (circle, patient, drug, dosage)
-SELECT circle, patient, drug, dosage FROM list JOIN care_team USING (patient);
+INSERT INTO medication (circle, id, patient, drug, dosage)
+SELECT circle, patient || ' ' || lower(drug), patient, drug, dosage FROM list JOIN care_team USING (patient);
 
 WITH notes (patient, time, body) AS (VALUES
   ('rosa', '09:00', 'Bruising on the left forearm. Check INR before the next dose.'),

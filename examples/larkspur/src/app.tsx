@@ -3,7 +3,7 @@
 import type { Device } from "circlestore";
 import { useConnection, useQuery } from "circlestore/react";
 import { Building2, CalendarDays, Inbox, Package, Users } from "lucide-react";
-import { useEffect, useState } from "react";
+import { useEffect, useRef, useState } from "react";
 
 import { Activity, HER_LOSSES, INBOX_SIZE } from "./activity";
 import { Office } from "./office";
@@ -11,6 +11,7 @@ import { Avatar, Progress, shareOf } from "./parts";
 import { usePendingPhotos } from "./photo";
 import { Schedule } from "./schedule";
 import { type Session, SessionContext } from "./session";
+import { useKeptSubjects } from "./subjects";
 import { Supplies } from "./supplies";
 import { Teams } from "./teams";
 import { Cleared, SignedOut, Unreadable, UNSAVED } from "./unsaved";
@@ -42,6 +43,7 @@ export function App({ device, setOnline, startOver }: Props) {
   const [notice, setNotice] = useState<string>();
   const [actions, setActions] = useState(0);
   const [shares, setShares] = useState<Record<string, number>>({});
+  const left = useRef(new Set<string>());
   const connection = useConnection(device);
   const user = useQuery<Session["me"]>(
     device,
@@ -53,7 +55,8 @@ export function App({ device, setOnline, startOver }: Props) {
     COUNTS,
   );
   const [counts] = overview.rows;
-  const photos = usePendingPhotos(device, counts?.pending);
+  const photos = usePendingPhotos(device, `${actions} ${counts?.pending}`);
+  useKeptSubjects(device);
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
     "SELECT id, name FROM circlestore_circles WHERE state = 'reloading'",
@@ -70,10 +73,14 @@ export function App({ device, setOnline, startOver }: Props) {
         if (event.type === "trouble" && event.error.name === "StorageCleared") setCleared(true);
         if (event.type === "deviceAdded")
           setNotice("Another phone has been linked to you. If it is not yours, tell the office now.");
-        if (event.type === "accessLost")
+        if (event.type === "accessLost") {
+          left.current.add(event.audience);
           setNotice(
             "You have left a care team. Its records are gone from this phone, and safe with the team.",
           );
+        }
+        if (event.type === "circle" && event.state === "ready" && left.current.delete(event.id))
+          setNotice("You were taken off a care team, and are now back on it.");
       }),
     [device],
   );
@@ -123,7 +130,8 @@ export function App({ device, setOnline, startOver }: Props) {
     [actions, "Saving…", "pending"],
     [counts?.pending, `${counts?.pending} on this phone`, "pending"],
     [counts?.unsaved, `${counts?.unsaved} not saved`, "unsaved"],
-    [photos, `${photos} ${photos > 1 ? "photos" : "photo"} on this phone`, "pending"],
+    [Number(photos === undefined), "Saving…", "pending"],
+    [photos, `${photos} ${photos === 1 ? "photo" : "photos"} on this phone`, "pending"],
     [counts?.lost, `${counts?.lost} not applied`, "unsaved"],
     [
       1,

@@ -5,9 +5,14 @@ import type { Device } from "circlestore";
 import { useSession } from "./session";
 
 export const LOST_DOSE = "(table_name = 'dose' AND change = 'insert' AND error != 'ParentDeleted')";
-/** Of a lost dose: whether a colleague's record has its place. */
+/** Of a lost dose: whether another record has its place. */
 export const IS_SECOND = `EXISTS (
   SELECT 1 FROM dose WHERE circle = audience AND medication = content ->> 'medication' AND due_at = content ->> 'due_at')`;
+
+/** Of a lost dose: whether it is hers, and so is the record that has its place. She may have made both for one dose. */
+export const IS_HERS_TWICE = `author = circlestore_user() AND EXISTS (
+  SELECT 1 FROM dose WHERE circle = audience AND medication = content ->> 'medication' AND due_at = content ->> 'due_at'
+    AND nurse = author)`;
 
 /** Such a dose's note is named for it, so that two who record it make one note. */
 const ALSO = " also given by write ";
@@ -44,8 +49,26 @@ export async function recordInNotes(device: Device, dose: UnrecordedDose): Promi
   await device.execute("INSERT OR IGNORE INTO note (circle, id, visit, body) VALUES (?, ?, ?, ?)", row);
 }
 
-/** The whole team sees it, and it leaves their inboxes only by becoming a note, unless its visit is gone. */
-export function DoseWarning({ dose, shift }: { dose: UnrecordedDose; shift: string | null }) {
+/** Each note stays, under an id that no longer counts as a dose. Only its author may do this. */
+export async function withdrawWarnings(device: Device, team: string, medication: string, visit: string) {
+  const them = "FROM note WHERE circle = ?1 AND visit = ?2 AND instr(id, ?3) = 1";
+  const key = [team, visit, medication + ALSO];
+  await device.transaction(async (it) => {
+    const notes = await it.query<{ author: string }>(`SELECT author ${them}`, key);
+    if (notes.length === 0) throw "That warning is still in the Inbox. Deal with it there.";
+    if (notes.some((note) => note.author !== device.user))
+      throw "Only the nurse who put that warning in the notes can withdraw it.";
+    await it.execute(
+      `INSERT INTO note (circle, visit, body) SELECT circle, visit, 'Withdrawn: ' || body ${them}`,
+      key,
+    );
+    await it.execute(`DELETE ${them}`, key);
+  });
+}
+
+/** The whole team sees it, and it leaves their inboxes only by becoming a note, unless its visit is gone or it was one dose. */
+export function DoseWarning(props: { dose: UnrecordedDose; shift: string | null; isHersTwice: boolean }) {
+  const { dose, shift, isHersTwice } = props;
   const { device, attempt } = useSession();
   async function record() {
     if (shift) await recordInNotes(device, dose);
@@ -58,6 +81,9 @@ export function DoseWarning({ dose, shift }: { dose: UnrecordedDose; shift: stri
         {shift && <small>Visit to {shift}</small>}
       </div>
       <button onClick={() => attempt(record())}>{shift ? "Record in the notes" : "Dismiss"}</button>
+      {isHersTwice && (
+        <button onClick={() => attempt(device.dismissConflicts(dose.write))}>It was one dose</button>
+      )}
     </article>
   );
 }

@@ -56,5 +56,11 @@ export function useDraftPhoto(team: string, visit: string) {
     await storing.current;
     return (await device.query<{ photo: string | null }>(sql, [team, visit]))[0]?.photo ?? null;
   }
-  return { isChosen: !!chosen?.photo, choose, remove: () => attempt(keep(null)), settled };
+  // A file that no row will name would otherwise be uploaded all the same.
+  async function remove() {
+    const photo = await settled();
+    await keep(null);
+    if (photo) await device.discardFile(photo);
+  }
+  return { isChosen: !!chosen?.photo, choose, remove: () => attempt(remove()), settled };
 }

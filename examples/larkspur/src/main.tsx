@@ -7,6 +7,7 @@ import { createRoot } from "react-dom/client";
 import { App } from "./app";
 import { DRAFTS } from "./draft";
 import { Progress, shareOf } from "./parts";
+import { SUBJECTS } from "./subjects";
 import { explain } from "./words";
 
 const NAME = new URLSearchParams(location.search).get("device") ?? "larkspur";
@@ -26,8 +27,8 @@ function Start() {
   const [doubtfulLink, setDoubtfulLink] = useState<string>();
 
   function begin(device: Device) {
-    // Calls run in order, so the table is there before any screen reads it. A phone that is signed out needs none.
-    device.declareLocal(DRAFTS).catch(reportError);
+    // Calls run in order, so the tables are there before any screen reads them. A phone that is signed out needs none.
+    device.declareLocal(`${DRAFTS}; ${SUBJECTS}`).catch(reportError);
     setDevice(device);
   }
 

@@ -40,20 +40,23 @@ export function Photo({ file }: { file: string }) {
   return url ? <img className="photo" src={url} alt="The note's photo" /> : <small>{excuse}</small>;
 }
 
-/** How many photos no relay has yet. A note can be saved long before its photo is. */
-export function usePendingPhotos(device: Device, pendingWrites?: number): number {
-  const [count, setCount] = useState(0);
+/**
+ * How many photos no relay has yet. A note can be saved long before its photo is. They are counted again when
+ * `occasion` changes, and until then this is undefined.
+ */
+export function usePendingPhotos(device: Device, occasion?: string): number | undefined {
+  const [counted, setCounted] = useState<{ count: number; occasion?: string }>();
   useEffect(() => {
     let isOver = false;
     async function look() {
       const files = await device.files().catch(() => []);
       if (isOver) return;
       const pending = files.filter((it) => it.state === "pending").length;
-      setCount(pending);
+      setCounted({ count: pending, occasion });
       if (pending > 0) setTimeout(look, LOOK_AGAIN_MS);
     }
     void look();
     return () => void (isOver = true);
-  }, [device, pendingWrites]);
-  return count;
+  }, [device, occasion]);
+  return counted?.occasion === occasion ? counted?.count : undefined;
 }

@@ -5,7 +5,7 @@ import { useState } from "react";
 
 import { ALL_DRAFTS } from "./draft";
 import { Empty, Search } from "./parts";
-import { afterNamesWith, nameOf, PAGE, useRows, useSession } from "./session";
+import { nameOf, PAGE, useRows, useSession } from "./session";
 import { type VisitRow, Visit } from "./visit";
 
 /** An agency has 30,000 visits a day, so each of these finds a page of them through an index. */
@@ -17,18 +17,22 @@ const MINE = `SELECT id FROM visit WHERE carer = ?2 AND ${ON_THE_DAY}
 const CHOICES = {
   All: `${MINE} UNION SELECT * FROM (SELECT id FROM visit WHERE ${ON_THE_DAY} ORDER BY starts_at LIMIT ?3)`,
   Mine: MINE + " LIMIT ?3",
-  Open: `${MINE} UNION SELECT * FROM (
-           SELECT id FROM visit WHERE carer IS NULL AND ${ON_THE_DAY} ORDER BY starts_at LIMIT ?3)`,
+  // One that she has just claimed stays in sight.
+  Open: `SELECT id FROM visit WHERE carer = ?2 AND status = 'planned' AND ${ON_THE_DAY} UNION SELECT * FROM (
+           SELECT id FROM visit WHERE carer IS NULL AND status = 'planned' AND ${ON_THE_DAY} ORDER BY starts_at LIMIT ?3)`,
 };
+/** Any word of a name may start with the text. */
 const BY_NAME = `
   SELECT visit.id FROM patient CROSS JOIN visit ON visit.patient = patient.id AND ${ON_THE_DAY}
-  WHERE name COLLATE NOCASE BETWEEN ?4 AND ?5 ORDER BY name COLLATE NOCASE LIMIT ?3`;
+  WHERE instr(lower(' ' || replace(name, '-', ' ')), lower(' ' || replace(?4, '-', ' '))) ORDER BY name COLLATE NOCASE LIMIT ?3`;
 
 /** The team, and the name above its notes, both come from `care_team`, which only the office can write. */
 const visitsAmong = (ids: string) => `
   SELECT visit.id, visit.patient, coalesce(care_team.name, patient.name) AS name, district,
          starts_at, substr(starts_at, 12) AS time, minutes, status,
-         carer, coalesce(${nameOf("carer")}, carer) AS carer_name, ${nameOf("done_by")} AS done_by,
+         carer, coalesce(${nameOf("carer")}, carer) AS carer_name,
+         (SELECT group_concat(name, ' and ' ORDER BY name)
+          FROM (SELECT DISTINCT ${nameOf("nurse")} AS name FROM attendance WHERE attendance.visit = visit.id)) AS done_by,
          (SELECT id FROM circlestore_circles WHERE id = care_team.circle AND state = 'ready') AS team
   FROM visit CROSS JOIN patient ON patient.id = visit.patient LEFT JOIN care_team ON care_team.patient = visit.patient
   WHERE visit.id IN (${ids}) ORDER BY starts_at, name`;
@@ -46,7 +50,7 @@ export function Schedule() {
     day,
     device.user,
     most,
-    ...(search ? [search, afterNamesWith(search)] : []),
+    ...(search ? [search] : []),
   );
   // A query of its own, since the visit may leave the list while its note is being typed.
   const [visit] = useRows<VisitRow>(visitsAmong("?"), opened ?? null);

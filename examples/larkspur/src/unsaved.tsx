@@ -1,34 +1,30 @@
 /** Work that is on this phone alone, and will not reach anyone unless the nurse acts. */
 
-import { CirclestoreError, type OutboxItem } from "circlestore";
+import type { CirclestoreError, OutboxItem } from "circlestore";
 
-import { recordInNotes } from "./doses";
 import { ALL_DRAFTS, dropDraft } from "./draft";
 import { Photo } from "./photo";
-import { useRows, useSession, visitName } from "./session";
+import { sendAgain } from "./resending";
+import { useRows, useSession } from "./session";
+import { useSubjects } from "./subjects";
 import { describeItem, explain, reason, STATES } from "./words";
 
 /** These stay in the outbox until they are dismissed. */
 export const UNSAVED = "(kind = 'write' AND state IN ('rejected', 'unknown'))";
 
-type Item = OutboxItem & { visit: string | null };
-
-const itemsWhere = (condition: string) => `
-  SELECT item.*, ${visitName("(SELECT atom FROM json_tree(item.content) WHERE key = 'visit')")} AS visit
-  FROM circlestore_outbox AS item WHERE ${condition} ORDER BY seq`;
+const itemsWhere = (condition: string) => `SELECT * FROM circlestore_outbox WHERE ${condition} ORDER BY seq`;
 
 interface Draft {
   circle: string;
   visit: string;
   body: string | null;
   photo: string | null;
-  shift: string | null;
 }
 
 /** Those that no visit's screen shows, since their team or their visit has left this phone. */
 const STRANDED_DRAFTS = `
-  SELECT draft.*, ${visitName("draft.visit")} AS shift FROM (${ALL_DRAFTS}) AS draft
-  WHERE shift IS NULL OR draft.circle NOT IN (SELECT id FROM circlestore_circles)`;
+  SELECT * FROM (${ALL_DRAFTS}) AS draft
+  WHERE draft.visit NOT IN (SELECT id FROM visit) OR draft.circle NOT IN (SELECT id FROM circlestore_circles)`;
 const DISCARDING = "This phone may have the only copy. Discard it?";
 
 export function Unsaved() {
@@ -41,64 +37,60 @@ export function Unsaved() {
 }
 
 function Refused() {
-  const { device, me, attempt } = useSession();
-  async function sendAgain({ id, content }: Item) {
-    try {
-      await device.retry(id);
-    } catch (error) {
-      const [change] = JSON.parse(content);
-      if (change?.table !== "dose" || !(error instanceof CirclestoreError && error.name === "UniqueTaken"))
-        throw error;
-      // A colleague has given the same dose meanwhile.
-      await recordInNotes(device, {
-        write: id,
-        team: change.audience,
-        nurse: me.name,
-        isSecond: true,
-        content: change.content,
-      });
-      await device.dismiss(id);
-      throw "Given twice: a colleague has given that dose too. It is now in the team's notes.";
-    }
-  }
+  const session = useSession();
+  const { device, attempt } = session;
+  const subjectOf = useSubjects();
+  const teams = useRows<{ id: string }>("SELECT id FROM circlestore_circles");
+  const isBack = (item: OutboxItem) => teams.some(({ id }) => item.content.includes(id));
   const discard = (id: string) => confirm(DISCARDING) && attempt(device.dismiss(id));
-  return useRows<Item>(itemsWhere(UNSAVED)).map((item) => (
+  return useRows<OutboxItem>(itemsWhere(UNSAVED)).map((item) => (
     <article key={item.id} className="card list conflict" aria-label="Not saved">
-      <Handover item={item} />
+      <Handover item={item} subject={subjectOf(item.id)} />
       <small>
-        {STATES[item.state]}. {item.error && reason(item.error)} Hand it to a colleague on the team
-        {item.error === "AccessLost" && ", or send it again once you are back on it"}.
+        {STATES[item.state]}. {item.error && reason(item.error)}{" "}
+        {item.error !== "AccessLost"
+          ? "Hand it to a colleague on the team."
+          : isBack(item)
+            ? "You are back on it, so send it again."
+            : "Hand it to a colleague on the team, or send it again once you are back on it."}
       </small>
       <div className="row">
         <button onClick={() => discard(item.id)}>Discard</button>
-        {item.state === "rejected" && <button onClick={() => attempt(sendAgain(item))}>Send again</button>}
+        {item.state === "rejected" && (
+          <button onClick={() => attempt(sendAgain(session, item))}>Send again</button>
+        )}
       </div>
     </article>
   ));
 }
 
+const describeDraft = ({ body, photo }: Draft) => `Draft: “${body ?? ""}”${photo ? ", with a photo" : ""}`;
+
 function StrandedDrafts() {
   const { device, attempt } = useSession();
-  return useRows<Draft>(STRANDED_DRAFTS).map(({ circle, visit, body, photo, shift }) => (
-    <article key={circle + visit} className="card list conflict" aria-label="Draft">
-      <Work text={`Draft: “${body ?? ""}”`} shift={shift} photo={photo} />
-      <button
-        onClick={() =>
-          confirm(DISCARDING) && attempt(device.transaction((it) => dropDraft(it, circle, visit)))
-        }
-      >
-        Discard
-      </button>
+  const subjectOf = useSubjects();
+  async function discard({ circle, visit, photo }: Draft) {
+    await device.transaction((it) => dropDraft(it, circle, visit));
+    if (photo) await device.discardFile(photo);
+  }
+  return useRows<Draft>(STRANDED_DRAFTS).map((draft) => (
+    <article key={draft.circle + draft.visit} className="card list conflict" aria-label="Draft">
+      <Work text={describeDraft(draft)} subject={subjectOf(draft.visit)} photo={draft.photo} />
+      <button onClick={() => confirm(DISCARDING) && attempt(discard(draft))}>Discard</button>
     </article>
   ));
 }
 
 /** The office has revoked this phone, so what it had not sent is on no other. */
 export function SignedOut({ startOver }: { startOver(): Promise<void> }) {
-  const items = useRows<Item>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
+  const items = useRows<OutboxItem>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
+  const drafts = useRows<Draft>(ALL_DRAFTS);
+  const subjectOf = useSubjects();
+  const line = (text: string, work: string) => [text, subjectOf(work)].filter(Boolean).join(" · ");
   const question = [
     "Erase all that is left of Larkspur on this phone? Ask the office first.",
-    ...items.map(describeItem),
+    ...items.map((item) => line(describeItem(item), item.id)),
+    ...drafts.map((draft) => line(describeDraft(draft), draft.visit)),
   ];
   return (
     <>
@@ -107,7 +99,7 @@ export function SignedOut({ startOver }: { startOver(): Promise<void> }) {
         <article className="card list conflict" aria-label="Not saved">
           <strong>These never reached the team. Hand them to a colleague.</strong>
           {items.map((item) => (
-            <Handover key={item.id} item={item} />
+            <Handover key={item.id} item={item} subject={subjectOf(item.id)} />
           ))}
         </article>
       )}
@@ -133,34 +125,35 @@ export function Unreadable({ error }: { error: CirclestoreError }) {
 /** The browser has cleared the app's storage. What is pending lasts only as long as this page. */
 export function Cleared({ startOver }: { startOver(): Promise<void> }) {
   const { attempt } = useSession();
-  const items = useRows<Item>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
+  const items = useRows<OutboxItem>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
+  const subjectOf = useSubjects();
   const mayStartOver = () => items.length === 0 || confirm("The changes listed here will be lost. Go on?");
   return (
     <article className="card list conflict" aria-label="Storage cleared">
       <strong>This browser has cleared Larkspur's storage, so nothing new can be recorded.</strong>
       {items.length > 0 && <small>Keep this page open and go online, or hand these to a colleague.</small>}
       {items.map((item) => (
-        <Handover key={item.id} item={item} />
+        <Handover key={item.id} item={item} subject={subjectOf(item.id)} />
       ))}
       <button onClick={() => mayStartOver() && attempt(startOver())}>Set this phone up again</button>
     </article>
   );
 }
 
-function Handover({ item }: { item: Item }) {
+function Handover({ item, subject }: { item: OutboxItem; subject: string | null }) {
   const changes: { content: { photo?: string } }[] = item.kind === "write" ? JSON.parse(item.content) : [];
   return (
     <Work
       text={describeItem(item)}
-      shift={item.visit}
+      subject={subject}
       photo={changes.map((it) => it.content.photo).find(Boolean)}
     />
   );
 }
 
-function Work({ text, shift, photo }: { text: string; shift: string | null; photo?: string | null }) {
+function Work({ text, subject, photo }: { text: string; subject: string | null; photo?: string | null }) {
   const { attempt } = useSession();
-  const lines = [text, shift && `Visit to ${shift}`];
+  const lines = [text, subject];
   return (
     <div className="row">
       <span className="grow">

@@ -1,10 +1,11 @@
 /** One visit. Its plan is the store's; the medication list and the notes are the care team's alone. */
 
-import { ChevronLeft, Lock, Pill } from "lucide-react";
+import type { Transaction } from "circlestore";
+import { ChevronLeft, Lock } from "lucide-react";
 import { useState } from "react";
 
-import { unrecordedDoses } from "./doses";
 import { dropDraft, useDraft, useDraftPhoto } from "./draft";
+import { Medication } from "./medication";
 import { Empty, Entry } from "./parts";
 import { Photo } from "./photo";
 import { nameOf, PAGE, useRows, useSession } from "./session";
@@ -33,15 +34,15 @@ interface NoteRow {
   name: string | null;
 }
 
-const MEDICATION = `
-  SELECT id, drug, dosage,
-         (SELECT ${nameOf("nurse")} FROM dose WHERE circle = ?1 AND medication = medication.id AND due_at = ?3) AS given,
-         ${unrecordedDoses("?1", "medication.id", "?4")} AS unrecorded
-  FROM medication WHERE circle = ?1 AND patient = ?2 ORDER BY drug`;
 const NOTES = `
   SELECT note.id, body, photo, written_at, author, ${nameOf("author")} AS name
   FROM visit CROSS JOIN note ON visit.id = note.visit
   WHERE circle = ? AND patient = ? ORDER BY written_at DESC, note.id DESC LIMIT ?`;
+
+async function finish(transaction: Transaction, visit: string): Promise<void> {
+  await transaction.execute("UPDATE visit SET status = 'done' WHERE id = ?", [visit]);
+  await transaction.execute("INSERT INTO attendance (visit) VALUES (?)", [visit]);
+}
 
 export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
   const { device, attempt } = useSession();
@@ -59,7 +60,14 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
         </small>
       </h1>
       {carer === device.user && status === "planned" && (
-        <button onClick={giveBack}>Hand this shift back</button>
+        <div className="row">
+          <button onClick={giveBack}>Hand this shift back</button>
+          {!team && (
+            <button className="primary" onClick={() => attempt(device.transaction((it) => finish(it, id)))}>
+              Finish this visit
+            </button>
+          )}
+        </div>
       )}
       {team ? (
         <>
@@ -72,68 +80,6 @@ export function Visit({ visit, close }: { visit: VisitRow; close(): void }) {
         </Empty>
       )}
     </>
-  );
-}
-
-function Medication({ visit, team }: { visit: VisitRow; team: string }) {
-  const { device, attempt } = useSession();
-  const list = useRows<{
-    id: string;
-    drug: string;
-    dosage: string;
-    given: string | null;
-    unrecorded: number;
-  }>(MEDICATION, team, visit.patient, visit.starts_at, visit.id);
-  const give = (id: string, what: string) =>
-    attempt(
-      device.execute("INSERT INTO dose (circle, medication, due_at, visit, what) VALUES (?, ?, ?, ?, ?)", [
-        team,
-        id,
-        visit.starts_at,
-        visit.id,
-        what,
-      ]),
-    );
-  // Two who add the same drug give it the same id, so that their doses can be matched although one loses.
-  const prescribe = (field: (name: string) => string) =>
-    attempt(
-      device.execute("INSERT INTO medication (circle, id, patient, drug, dosage) VALUES (?, ?, ?, ?, ?)", [
-        team,
-        `${visit.patient} ${field("drug")}`,
-        visit.patient,
-        field("drug"),
-        field("dosage"),
-      ]),
-    );
-  return (
-    <section>
-      <h2>Medication</h2>
-      <div className="card list">
-        {list.map(({ id, drug, dosage, given, unrecorded }) => (
-          <div key={id} className="row">
-            <Pill size={18} />
-            <span className="grow">
-              <strong>{drug}</strong>
-              <small>{dosage}</small>
-            </span>
-            {unrecorded > 0 ? (
-              <span className="chip lost">
-                {given || unrecorded > 1 ? "Given more than once" : "Already given"}
-              </span>
-            ) : given ? (
-              <span className="chip done">Given by {given.split(" ")[0]}</span>
-            ) : (
-              <button onClick={() => give(id, `${drug} ${dosage}`)}>Give</button>
-            )}
-          </div>
-        ))}
-        <Entry action={prescribe}>
-          <input name="drug" aria-label="Drug" placeholder="Drug" required />
-          <input name="dosage" aria-label="Dosage" placeholder="Dosage" required />
-          <button>Add</button>
-        </Entry>
-      </div>
-    </section>
   );
 }
 
@@ -150,11 +96,7 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
       const row = [team, visit.id, field("body"), photo];
       await transaction.execute("INSERT INTO note (circle, visit, body, photo) VALUES (?, ?, ?, ?)", row);
       await dropDraft(transaction, team, visit.id);
-      if (field("finish"))
-        await transaction.execute("UPDATE visit SET status = 'done', done_by = ? WHERE id = ?", [
-          device.user,
-          visit.id,
-        ]);
+      if (field("finish")) await finish(transaction, visit.id);
     });
   }
   return (
@@ -194,10 +136,18 @@ function Notes({ visit, team }: { visit: VisitRow; team: string }) {
   );
 }
 
+/** The corrections that are being typed, by their notes' ids. They outlast their screen. */
+const corrections = new Map<string, { openedWith: string; text: string }>();
+
 /** The button is only a courtesy. Every phone refuses a change to a note by anyone but its author. */
 function Note({ note, team }: { note: NoteRow; team: string }) {
   const { device, attempt } = useSession();
-  const [openedWith, setOpenedWith] = useState<string>();
+  const [openedWith, showOpenedWith] = useState(corrections.get(note.id)?.openedWith);
+  function setOpenedWith(body: string | undefined) {
+    if (body === undefined) corrections.delete(note.id);
+    else corrections.set(note.id, { openedWith: body, text: corrections.get(note.id)?.text ?? body });
+    showOpenedWith(body);
+  }
   // It is strict, so that it loses to a correction from her other phone which this one has not seen.
   const correct = (body: string) =>
     device.transaction(
@@ -215,8 +165,18 @@ function Note({ note, team }: { note: NoteRow; team: string }) {
   if (openedWith !== undefined)
     return (
       <Entry action={(field) => attempt(correct(field("body")).then(() => setOpenedWith(undefined)))}>
-        <textarea name="body" aria-label="Correction" defaultValue={note.body} rows={2} required />
+        <textarea
+          name="body"
+          aria-label="Correction"
+          defaultValue={corrections.get(note.id)?.text}
+          rows={2}
+          required
+          onInput={(event) => corrections.set(note.id, { openedWith, text: event.currentTarget.value })}
+        />
         <button>Save correction</button>
+        <button type="button" onClick={() => setOpenedWith(undefined)}>
+          Cancel
+        </button>
       </Entry>
     );
   const when = new Date(`${note.written_at.replace(" ", "T")}Z`);

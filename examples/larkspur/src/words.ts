@@ -14,7 +14,7 @@ const REASONS: Record<string, string> = {
   DependsOnLostWrite: "It built on an earlier change that did not go through.",
   AnotherPartLost: "Another part of the same change did not go through.",
   AlreadyResolved: "A colleague has already dealt with it.",
-  AccessLost: "You are no longer on that care team.",
+  AccessLost: "You had been taken off that care team.",
   NotAMember: "You are not on that care team.",
   NoSuchConflict: "A colleague has already dealt with it.",
   NoVerdict: "It was saved, but you left that care team before this phone heard how it went.",
@@ -74,6 +74,7 @@ export function describeChange(table: string | null, content: Record<string, any
   if (table === "note") return `Note: “${content.body ?? "removed"}”`;
   if (table === "medication") return ["Medication:", content.drug, content.dosage].filter(Boolean).join(" ");
   if (table === "care_team") return `Care team for ${content.name ?? "a patient"}`;
+  if (table === "attendance") return "Signed as made";
   if (table === "dose") return content.what ? `Dose given: ${content.what}` : "Dose given";
   if (table === "supply" && content.quantity?.add)
     return `Stock ${content.quantity.add > 0 ? "+" : ""}${content.quantity.add}`;

@@ -141,7 +141,8 @@ test("a visit names who made it, giving up another's shift tells him, and yester
   await Promise.all([ben, cleo].map((page) => go(page, "Inbox")));
   const givenUp = card(ben, "Conflict").filter({ hasText: "Shift given up" });
   assert.match(await answering(ben, true, () => press(givenUp, "Apply anyway")), /from Cleo Park/);
-  await sees(card(cleo, "Shift taken over"), "Omar Haddad");
+  for (const text of ["Omar Haddad", "It is open, and nobody has it"])
+    await sees(card(cleo, "Shift taken over"), text);
 
   await ben.clock.setFixedTime(Date.now() + 24 * 3600 * 1000);
   await openVisit(ben, ROSA);

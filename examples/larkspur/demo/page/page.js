@@ -21,6 +21,14 @@ function row({ position, device, kind, audience, bytes, sealed }) {
   return row;
 }
 
+async function updateCaption(phone) {
+  const sql =
+    "SELECT circle IN (SELECT id FROM circlestore_circles) AS inside FROM care_team WHERE patient = 'rosa'";
+  const [team] = (await phone.contentWindow.larkspur?.query(sql).catch(() => [])) ?? [];
+  const caption = phone.parentElement.querySelector("small");
+  if (team) caption.textContent = `${team.inside ? "inside" : "outside"} Rosa's care team`;
+}
+
 document.querySelectorAll("iframe").forEach(async (phone) => (phone.src = await addressOf(phone.name)));
 document.getElementById("office").onclick = async () => open(await addressOf("office"));
 
@@ -29,5 +37,6 @@ for (;;) {
     .then((response) => response.json())
     .catch(() => null);
   if (entries) document.querySelector("tbody").replaceChildren(...entries.reverse().map(row));
+  document.querySelectorAll("iframe").forEach(updateCaption);
   await new Promise((resolve) => setTimeout(resolve, POLL_MS));
 }
