@@ -16,9 +16,8 @@ let relay;
 
 before(async () => {
   relay = await new Relay().start();
-  const ada = await create(folder, newStore(relay));
-  await ada.execute("INSERT INTO supply VALUES ('gloves', 1)");
-  await ada.close();
+  // Its schema has the gloves already.
+  await (await create(folder, newStore(relay))).close();
 });
 after(() => relay.kill());
 

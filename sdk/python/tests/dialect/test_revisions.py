@@ -14,6 +14,7 @@ def run(*statements):
 
 def upgrade(folder, *lines):
     """Runs one revision, and returns the kinds of the outbox items that it has made."""
+    folder.mkdir(exist_ok=True)
     command.init(Config(folder / "alembic.ini"), str(folder / "scripts"))
     settings = Config()
     settings.set_main_option("script_location", str(folder / "scripts"))
@@ -46,14 +47,11 @@ class RequiredColumnTest(fixtures.TestBase):
 
 class CommentTest(fixtures.TestBase):
     def test_a_comment_that_is_executed_alone_joins_the_revisions_migration(self, tmp_path):
-        circle = "circle TEXT NOT NULL REFERENCES circlestore_circles"
-        run(f"CREATE TABLE chart ({circle}, id TEXT, bed TEXT, PRIMARY KEY (circle, id))")
-        upgrade(
-            tmp_path,
-            "op.execute('/* sets aside: rows */')",
-            "op.create_index('one_bed', 'chart', ['circle', 'bed'], unique=True)",
-        )
-        assert "/* sets aside: rows */" in run("SELECT statements FROM circlestore_circle_migrations").scalar()
+        run(*BEDS, "CREATE TRIGGER fixed BEFORE UPDATE ON bed BEGIN SELECT RAISE(ABORT, 'no'); END")
+        add = "op.create_index('by_name', 'bed', ['name'])", "op.execute('UPDATE bed SET name = id WHERE id > 5')"
+        with pytest.raises(exc.NotSupportedError, match="triggers: skip"):
+            upgrade(tmp_path / "without", *add)
+        assert upgrade(tmp_path, "op.execute('/* triggers: skip */')", *add) == ["migrate"]
 
 
 class PublicValueTest(fixtures.TestBase):
@@ -61,7 +59,7 @@ class PublicValueTest(fixtures.TestBase):
         run(*BEDS)
         lines = "op.get_bind().exec_driver_sql('SELECT * FROM circlestore_circles')", "op.execute('UPDATE bed SET name = 7')"
         with pytest.raises(exc.NotSupportedError):
-            upgrade(tmp_path, *lines)
+            upgrade(tmp_path / "unmarked", *lines)
         upgrade(tmp_path, "op.get_bind().connection.mark_public(7)", *lines)
         assert run("SELECT name FROM bed").all() == [("7",)]
 
