@@ -1,9 +1,12 @@
-# Runs named stages side by side, each as soon as those that it needs have passed, and times them. A stage's output is
-# printed when it ends.
+# Runs named stages side by side, each as soon as it may start, and times them. A stage's output is printed when it ends.
+#
+# Declare groups and their stages, then call `run_stages` and `summarise`. A group bounds how many of its stages run at once, and can wait for
+# other groups to end. Those only share out the machine. What a stage *needs* must have passed, and is run with it when it is chosen.
 
-width=$((($(nproc) + 2) / 3))
+cores=$(nproc)
 logs=$(mktemp -d)
-declare -A running=() needs=() commands=()
+declare -gA running=() needs=() commands=() group_of=() ended=()
+declare -gA width=() niceness=() earlier_groups=() running_in=() unfinished_in=()
 stages=()
 waiting=()
 
@@ -11,46 +14,108 @@ waiting=()
 trap 'wait; exit 130' INT
 trap 'rm -rf "$logs"' EXIT
 
-# stage NAME "NEEDED..." COMMAND...: of the stages that are ready, the first to be declared starts first.
-stage() {
-  [[ ! -v needs[$1] ]] || { echo "Two stages are named $1." && exit 1; }
-  needs[$1]=$2
-  commands[$1]=$(printf '%q ' "${@:3}")
-  stages+=("$1")
-  waiting+=("$1")
+# group NAME CORES-FOR-EACH-STAGE NICENESS "EARLIER-GROUP...": the stages that follow belong to it.
+group() {
+  current_group=$1
+  width[$1]=$(((cores + $2 - 1) / $2))
+  niceness[$1]=$3
+  earlier_groups[$1]=$4
+  running_in[$1]=0
+  unfinished_in[$1]=0
 }
 
-has_ended() { [[ -f $logs/$1.end && ! -v running[$1] ]]; }
-has_passed() { grep -qs '^0 ' "$logs/$1.end"; }
+# stage NAME "NEEDED..." COMMAND...: of the stages that are ready, the first to be declared starts first.
+stage() {
+  local needed
+  [[ ! -v needs[$1] ]] || { echo "Two stages are named $1." && exit 1; }
+  for needed in $2; do
+    [[ -v needs[$needed] ]] || { echo "$1 needs $needed, which must be declared before it." && exit 1; }
+  done
+  needs[$1]=$2
+  commands[$1]=$(printf '%q ' "${@:3}")
+  group_of[$1]=$current_group
+  stages+=("$1")
+}
+
+# choose PATTERN...: keeps only the stages or groups that match a shell pattern, and what they need.
+choose() {
+  local pattern name needed index found kept=()
+  local -A chosen=()
+  for pattern in "$@"; do
+    found=0
+    for name in "${stages[@]}"; do
+      # shellcheck disable=SC2053
+      [[ $name != $pattern && ${group_of[$name]} != "$pattern" ]] || chosen[$name]=1 found=1
+    done
+    ((found)) || { echo "No stage is named $pattern. \`./run test list\` names them." >&2 && exit 2; }
+  done
+  for ((index = ${#stages[@]} - 1; index >= 0; index--)); do
+    name=${stages[index]}
+    [[ -v chosen[$name] ]] || continue
+    for needed in ${needs[$name]}; do chosen[$needed]=1; done
+    kept=("$name" "${kept[@]}")
+  done
+  stages=("${kept[@]}")
+}
+
+list_stages() {
+  local name
+  for name in "${stages[@]}"; do printf '%-12s %s\n' "${group_of[$name]}" "$name"; done
+}
+
+has_passed() { [[ ${ended[$1]:-} == passed* ]]; }
 
 start() {
-  local name=$1
+  local name=$1 group=${group_of[$1]}
   echo "--- $name began at $SECONDS s"
   (
     trap - INT
     # A command that fails ends the function's own variables before the trap runs.
     began=$SECONDS ending=$logs/$name.end
-    trap 'echo $? $began $((SECONDS - began)) >"$ending"' EXIT
+    trap '{ echo $? $began $((SECONDS - began)) && times; } >"$ending"' EXIT
+    renice "$(($(nice) + ${niceness[$group]}))" -p "$BASHPID" >/dev/null
     eval "${commands[$name]}"
   ) >"$logs/$name" 2>&1 </dev/null &
   running[$name]=$!
+  ((++running_in[$group]))
+}
+
+# end NAME OUTCOME
+end() {
+  ended[$1]=$2
+  ((unfinished_in[${group_of[$1]}]--))
+  printf -- '--- %-36s %s\n' "$1" "$2"
+}
+
+has_room() {
+  local group=$1 earlier
+  # A small machine would otherwise run a stage of every group at once.
+  ((${#running[@]} < (cores + 1) / 2 + cores / 8 && running_in[$group] < width[$group])) || return
+  for earlier in ${earlier_groups[$group]}; do ((unfinished_in[$earlier] == 0)) || return; done
 }
 
 start_those_that_are_ready() {
-  local name needed ready still=()
+  local name needed is_ready still=()
   for name in "${waiting[@]}"; do
-    ready=$((${#running[@]} < width))
+    is_ready=1
     for needed in ${needs[$name]}; do
-      if ! has_ended "$needed"; then
-        ready=0
+      if [[ ! -v ended[$needed] ]]; then
+        is_ready=0
       elif ! has_passed "$needed"; then
-        echo "Not run, since $needed has failed." | tee "$logs/$name" >"$logs/$name.end"
+        end "$name" "FAILED. Not run, since $needed has failed."
         continue 2
       fi
     done
-    if ((ready)); then start "$name"; else still+=("$name"); fi
+    if ((is_ready)) && has_room "${group_of[$name]}"; then start "$name"; else still+=("$name"); fi
   done
   waiting=("${still[@]}")
+}
+
+# The processor time is that of the processes which the stage waited for, so it leaves out a cluster's nodes.
+outcome() {
+  [[ -s $logs/$1.end ]] || { echo "FAILED. It was killed." && return; }
+  awk -F '[ ms]+' 'NR == 1 { verdict = $1 ? "FAILED" : "passed"; began = $2; took = $3; next } { used += 60 * ($1 + $3) + $2 + $4 }
+    END { printf "%s in %4d s, from %4d s, with %4d s of processor time\n", verdict, took, began, used }' "$logs/$1.end"
 }
 
 print_those_that_have_ended() {
@@ -58,44 +123,31 @@ print_those_that_have_ended() {
   for name in "${!running[@]}"; do
     ! kill -0 "${running[$name]}" 2>/dev/null || continue
     unset "running[$name]"
-    [[ -f $logs/$name.end ]] || echo "It was killed." >"$logs/$name.end"
+    ((running_in[${group_of[$name]}]--))
     cat "$logs/$name"
-    echo "--- $(outcome "$name")"
+    end "$name" "$(outcome "$name")"
   done
 }
 
-# await NAME...: runs stages until these have ended.
-await() {
+run_stages() {
   local name
-  for name in "$@"; do
-    until has_ended "$name"; do
-      start_those_that_are_ready
-      sleep 0.2
-      print_those_that_have_ended
-    done
+  waiting=("${stages[@]}")
+  for name in "${stages[@]}"; do ((++unfinished_in[${group_of[$name]}])); done
+  while ((${#ended[@]} < ${#stages[@]})); do
+    start_those_that_are_ready
+    sleep 0.2
+    print_those_that_have_ended
   done
 }
 
-outcome() {
-  local verdict=FAILED status began took
-  read -r status began took <"$logs/$1.end"
-  ! has_passed "$1" || verdict=passed
-  if [[ $status =~ ^[0-9]+$ ]]; then
-    printf '%-36s %s in %4s s, from %4s s\n' "$1" "$verdict" "$took" "$began"
-  else
-    printf '%-36s %s. %s\n' "$1" "$verdict" "$(<"$logs/$1.end")"
-  fi
-}
-
-# Waits for every stage, lists them, and fails if one did.
-conclude() {
-  local name failed=0
-  await "${stages[@]}"
+# Lists the stages, and fails if one did.
+summarise() {
+  local name failed=()
   echo
   for name in "${stages[@]}"; do
-    outcome "$name"
-    has_passed "$name" || failed=1
+    printf '%-36s %s\n' "$name" "${ended[$name]}"
+    has_passed "$name" || failed+=("$name")
   done
-  echo "In all: $SECONDS s, with up to $width stages at a time."
-  return "$failed"
+  echo "In all: $SECONDS s on $cores cores."
+  ((${#failed[@]} == 0)) || { echo "To run only those that failed: ./run test ${failed[*]}" && return 1; }
 }

@@ -3,6 +3,9 @@
 
 tools=$root/.tools
 target=${CARGO_TARGET_DIR:-$root/target}
+# Where the programs and libraries are. $CIRCLESTORE_BUILD names a folder of Cargo's that has them already, such as target/debug.
+[[ ${CIRCLESTORE_BUILD:-/} == /* ]] || CIRCLESTORE_BUILD=$root/$CIRCLESTORE_BUILD
+built=${CIRCLESTORE_BUILD:-$target/release}
 
 missing_packages() {
   local package
@@ -51,6 +54,7 @@ need_rust_build() {
 # Arguments choose among the targets. In a checkout the packages are always the same, since Cargo would compile what they
 # share anew for each set of them. An install from git names its own in RELEASE_PACKAGES.
 build_release() {
+  [[ -z ${CIRCLESTORE_BUILD:-} ]] || return 0
   local packages
   read -ra packages <<<"${RELEASE_PACKAGES:-c cli lab mobile napi python}"
   need_rust_build
@@ -83,7 +87,7 @@ need_node_program() {
 need_relay_program() {
   [[ -z ${CIRCLESTORE:-} ]] || return 0
   build_release --bin circlestore
-  ln -sf "$(cd "$target" && pwd)/release/circlestore" "$tools/bin/circlestore"
+  ln -sf "$(cd "$built" && pwd)/circlestore" "$tools/bin/circlestore"
 }
 
 # The fleet, and the program that breaks a cluster under it.
@@ -91,7 +95,7 @@ need_trial_programs() {
   need_go
   (cd "$root/deploy" && CGO_ENABLED=0 go build -buildvcs=false -o "$tools/bin/" ./cmd/circlestore-trial)
   build_release --bins
-  ln -sf "$(cd "$target" && pwd)"/release/circlestore{,-lab} "$tools/bin/"
+  ln -sf "$(cd "$built" && pwd)"/circlestore{,-lab} "$tools/bin/"
 }
 
 # An S3 server for the mirror's tests, named in $MINIO. Debian has none, so without micromamba it stays unset.

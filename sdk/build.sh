@@ -21,5 +21,5 @@ for sdk in "${sdks[@]}"; do
   for agent in "$PWD/$sdk"/agent*; do [[ ! -f $agent || ! -x $agent ]] || agents+=("$agent"); done
 done
 
-export CIRCLESTORE=${CIRCLESTORE:-$target/release/circlestore}
+export CIRCLESTORE=${CIRCLESTORE:-$built/circlestore}
 [[ -x $CIRCLESTORE ]] || build_release --bin circlestore

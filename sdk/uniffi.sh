@@ -7,7 +7,7 @@ source "$root/deploy/tools.sh"
 # Sets $library, which is that of crates/circlestore-mobile unless the argument names another crate.
 build_library() {
   build_release
-  library=$target/release/libcirclestore_${1:-mobile}
+  library=$built/libcirclestore_${1:-mobile}
   [[ -f $library.so ]] && library+=.so || library+=.dylib
 }
 
@@ -33,4 +33,4 @@ generate() {
 }
 
 # For the tests, when sdk/test has not named a relay.
-export CIRCLESTORE=${CIRCLESTORE:-$target/release/circlestore}
+export CIRCLESTORE=${CIRCLESTORE:-$built/circlestore}

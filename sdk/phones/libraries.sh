@@ -22,15 +22,15 @@ build_xcframework() (
   for platform in iPhoneOS iPhoneSimulator; do
     triples=(aarch64-apple-ios)
     [[ $platform == iPhoneOS ]] || triples=(aarch64-apple-ios-sim x86_64-apple-ios)
-    built=()
+    dylibs=()
     for triple in "${triples[@]}"; do
       rustup target add "$triple"
       cargo build --release -p "circlestore-$1" --target "$triple"
-      built+=("$target/$triple/release/libcirclestore_$1.dylib")
+      dylibs+=("$target/$triple/release/libcirclestore_$1.dylib")
     done
     framework=$target/frameworks/$platform/$name.framework
     mkdir -p "$framework"/{Headers,Modules}
-    lipo -create "${built[@]}" -output "$framework/$name"
+    lipo -create "${dylibs[@]}" -output "$framework/$name"
     install_name_tool -id "@rpath/$name.framework/$name" "$framework/$name"
     cp "$3" "$framework/Headers/"
     echo "framework module $name { header \"${3##*/}\" export * }" >"$framework/Modules/module.modulemap"
