@@ -19,7 +19,10 @@ export interface SyncStatus {
   lastSyncedAt: number | null;
 }
 
-/** A write or a membership change of this user's that did not take effect, or that set rows aside. */
+/**
+ * A write or a membership change of this user's that did not take effect, or that set rows aside. Or anyone's
+ * migration that has set rows aside, or delete that has done so in a circle of hers. Those rows may be her own.
+ */
 export interface FailedWork {
   id: string;
   kind: OutboxItem["kind"];
@@ -32,6 +35,9 @@ export interface FailedWork {
   conflicts: number;
 }
 
+/** The author of the rows that a migration sets aside. */
+const NOBODY = "'0000000000000000'";
+
 /** Its parameter is the user. */
 export const FAILED_WORK = `
   SELECT id, max(kind) AS kind, max(error) AS error, max(state) AS state, max(content) AS content, sum(conflicts) AS conflicts
@@ -39,8 +45,8 @@ export const FAILED_WORK = `
     SELECT id, kind, error, state, content, 0 AS conflicts, seq, NULL AS position
     FROM circlestore_outbox WHERE state IN ('lost', 'rejected', 'unknown')
     UNION ALL
-    SELECT write, iif(parts = 0, 'migrate', 'write'), error, NULL, NULL, 1, NULL, position
-    FROM circlestore_conflicts WHERE author = ?)
+    SELECT write, iif(parts = 0 OR author = ${NOBODY}, 'migrate', 'write'), error, NULL, NULL, 1, NULL, position
+    FROM circlestore_conflicts WHERE author = ? OR author = ${NOBODY} OR audience != 'store' AND error = 'ParentDeleted')
   GROUP BY id ORDER BY min(position) NULLS LAST, min(seq)`;
 
 /** This user's failed items and unresolved conflicts as one list, with each write once. */

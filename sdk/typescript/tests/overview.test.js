@@ -85,6 +85,29 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
       assert.ok(shown.length <= 27, String(shown));
     });
 
+    test("rows that another's delete or migration has set aside in her circle are her failed work", async () => {
+      await place.run(adaAndBo, newStore(relay));
+      const listed = await place.run(async ({ sdk, ada, bo }) => {
+        const circle = await ada.createCircle("Team");
+        await ada.addMembers(circle, [bo.user]);
+        const chart = `CREATE TABLE ward (id TEXT PRIMARY KEY); INSERT INTO ward VALUES ('east'), ('west');
+          CREATE TABLE chart (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
+            ward TEXT NOT NULL REFERENCES ward ON DELETE CASCADE, PRIMARY KEY (circle, id))`;
+        await ada.verdict(await ada.migrate(chart));
+        await bo.sync();
+        const rows = "INSERT INTO chart VALUES (?1, 'a', 'east'), (?1, 'b', 'west'), (?1, 'c', 'west')";
+        await bo.verdict((await bo.execute(rows, [circle])).write);
+        await ada.sync();
+        await ada.migrate("CREATE UNIQUE INDEX one ON chart (circle, ward) /* sets aside: rows */");
+        await ada.sync();
+        await ada.execute("DELETE FROM ward WHERE id = 'east'");
+        await ada.sync();
+        await bo.sync();
+        return (await sdk.failedWork(bo)).map((it) => `${it.kind} ${it.error} ${it.conflicts}`);
+      });
+      assert.deepEqual(listed, ["migrate UniqueTaken 1", "write ParentDeleted 1"]);
+    });
+
     test("failed work is listed once, for its author alone, until both its item and its conflicts are gone", async () => {
       await place.run(adaAndBo, newStore(relay));
       const lists = await place.run(async ({ sdk, ada, bo }) => {
