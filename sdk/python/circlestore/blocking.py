@@ -93,20 +93,21 @@ class Transaction:
     write: str | None = None
     """Once it has committed: the write's id in the outbox, if any row changed."""
 
-    def __init__(self, opened: native.SqlTransaction):
+    def __init__(self, opened: native.SqlTransaction, noted: Callable[[str], str]):
         self._sql = opened
+        self._noted = noted
 
     def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements."""
-        return Result._make(self._sql.execute(sql, parameters, AS_RESULT))
+        return Result._make(self._sql.execute(self._noted(sql), parameters, AS_RESULT))
 
     def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Runs one or more statements, and returns only the rows."""
-        return self._sql.execute(sql, parameters, AS_ROWS)
+        return self._sql.execute(self._noted(sql), parameters, AS_ROWS)
 
     def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
-        return Arrays(*self._sql.execute(sql, parameters, AS_ARRAYS))
+        return Arrays(*self._sql.execute(self._noted(sql), parameters, AS_ARRAYS))
 
 
 class Device:
@@ -117,6 +118,8 @@ class Device:
         self.store, self.user = opened.store, opened.user
         self._aio = opened
         self._sql = opened._sql
+        # Returns the SQL that it is given. A DB-API connection learns by it what its device has read.
+        self._noted: Callable[[str], str] = str
         # By the thread that is inside its block.
         self._transactions: dict[int, native.SqlTransaction] = {}
 
@@ -133,17 +136,17 @@ class Device:
     def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Reads the confirmed rows, with this device's undecided writes on top."""
         self._refuse_inside_transaction()
-        return self._sql.query(sql, parameters, AS_ROWS)
+        return self._sql.query(self._noted(sql), parameters, AS_ROWS)
 
     def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
         self._refuse_inside_transaction()
-        return Arrays(*self._sql.query(sql, parameters, AS_ARRAYS))
+        return Arrays(*self._sql.query(self._noted(sql), parameters, AS_ARRAYS))
 
     def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements as one write, which is durable on this device when the call returns."""
         self._refuse_inside_transaction()
-        return Result._make(self._sql.execute(sql, parameters, AS_RESULT))
+        return Result._make(self._sql.execute(self._noted(sql), parameters, AS_RESULT))
 
     @contextmanager
     def transaction(self, *, strict: bool = False) -> Iterator[Transaction]:
@@ -152,7 +155,7 @@ class Device:
         thread = threading.get_ident()
         opened = self._transactions[thread] = self._sql.begin(strict, _LONGEST_IDLE_SECONDS)
         try:
-            transaction = Transaction(opened)
+            transaction = Transaction(opened, self._noted)
             yield transaction
             transaction.write = opened.commit()
         finally:
@@ -169,11 +172,11 @@ class Device:
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return _Each(self._aio.watch(sql, parameters))
+        return _Each(self._aio.watch(self._noted(sql), parameters))
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return _Each(self._aio.watch_arrays(sql, parameters))
+        return _Each(self._aio.watch_arrays(self._noted(sql), parameters))
 
     def subscribe(self) -> Iterator[Event]:
         """Returns the events from this moment until the device is closed."""

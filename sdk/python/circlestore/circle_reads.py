@@ -35,13 +35,17 @@ class CircleReads:
         if not statement.tables <= self.tables:
             self.tables |= statement.tables
 
+    def noted(self, sql: str) -> str:
+        """For SQL that is given to the connection's device, which may be several statements."""
+        for piece in statements.split(sql):
+            self.note(statements.read(piece))
+        return sql
+
     def mark_public(self, values: Iterable[Any]) -> None:
         self._marked |= _values_in(list(statements.tokens(", ".join(map(literal, values)))))
 
     def look_at_schema(self, query: Query) -> None:
-        """Finds which of the tables that were read show circles' rows. Call it before they can be renamed or dropped."""
-        if not self.tables:
-            return
+        """Finds which tables show circles' rows. Call it before they can be renamed or dropped."""
         found = query(_DEFINITIONS, ())
         private = {name for name, _, _, has_circles_rows in found if has_circles_rows}
         # The schema does not say what feeds a search, so each may have any table's rows.
@@ -51,7 +55,7 @@ class CircleReads:
         views = {name: statements.tables_in(list(statements.tokens(sql))) for name, kind, sql, _ in found if kind == "view"}
         while more := {name for name, tables in views.items() if tables & private} - private:
             private |= more
-        self._private |= private & self.tables
+        self._private |= private
         self._in_schema = {it for _, _, sql, _ in found for it in _values_in(list(statements.tokens(sql)))}
 
     def require_public(self, statement: Statement, values: Sequence[Any], tables_read: frozenset[str]) -> None:

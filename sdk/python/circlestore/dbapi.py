@@ -173,6 +173,7 @@ class Connection:
         self._comments: list[str] = []
         self._lone_reads = LoneReads(self._sql)
         self._circle_reads = CircleReads()
+        device._noted = self._circle_reads.noted
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.

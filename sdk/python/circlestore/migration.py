@@ -319,7 +319,7 @@ class Migration:
 
     def _is_decided(self, item: str) -> bool:
         sql = "SELECT 1 FROM circlestore_outbox WHERE id = ? AND state NOT IN ('pending', 'saved')"
-        return bool(self._device.query(sql, [item]))
+        return bool(self._device._sql.query(sql, [item], AS_TUPLES)[1])
 
 
 def _query(transaction: Any, sql: str, values: Sequence[Any]) -> list[tuple[Any, ...]]:

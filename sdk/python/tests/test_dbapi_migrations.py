@@ -341,6 +341,13 @@ class Migrations(RelayCase):
                 with self.assertRaisesRegex(dbapi.NotSupportedError, "mark_public"):
                     connection.execute("ALTER TABLE dose ADD kind DEFAULT 'a fall'")
 
+    def test_a_read_by_the_connections_device_counts_too(self):
+        self.write_a_note()
+        self.ada.execute("ALTER TABLE note ADD kind TEXT")
+        [[secret]] = self.ada.device.query_arrays("SELECT body FROM note").rows
+        with self.assertRaisesRegex(dbapi.NotSupportedError, "mark_public"):
+            self.ada.execute("UPDATE note SET kind = ?", [secret])
+
     def test_after_a_read_of_a_circle_no_statement_of_a_migration_has_an_unmarked_value(self):
         self.write_a_note()
         self.ada.execute("SELECT body FROM note")
