@@ -59,6 +59,8 @@ pub enum Command {
         ddl: String,
         #[serde(default)]
         destroy: bool,
+        #[serde(default)]
+        set_aside: bool,
     },
     DeclareLocal {
         ddl: String,

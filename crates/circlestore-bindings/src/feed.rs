@@ -26,6 +26,7 @@ pub struct FeedBatch {
     pub partial: bool,
     pub tables: Vec<FeedTable>,
     pub changes: Vec<FeedChange>,
+    pub erased: bool,
 }
 
 /// As [`circlestore::FeedChange`]. Each SDK makes rows of `columns` and the values.
@@ -84,6 +85,7 @@ impl From<circlestore::FeedBatch> for FeedBatch {
             write: write.map(|it| it.to_string()),
             author: author.map(|it| it.to_string()),
             audience: batch.kind.audience().map(|it| it.to_string()),
+            erased: batch.has_erased_changes,
             partial: batch.kind.is_partial(),
             tables: batch.tables.iter().map(|it| (&**it).into()).collect(),
             changes: batch.changes.into_iter().map(Into::into).collect(),

@@ -267,7 +267,16 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::SetRelays { relays } => device.set_relays(&relays).map(|()| Reply::Nothing)?,
         Command::Query { sql, parameters } => Reply::Rows(device.query(&sql, &parameters)?.into()),
         Command::DeclareLocal { ddl } => device.declare_local(&ddl).map(|()| Reply::Nothing)?,
-        Command::Migrate { ddl, destroy } => device.migrate_with(&ddl, Allow { destroy })?.into(),
+        Command::Migrate {
+            mut ddl,
+            destroy,
+            set_aside,
+        } => {
+            if set_aside {
+                ddl = circlestore::schema::Schema::setting_aside(&ddl);
+            }
+            device.migrate_with(&ddl, Allow { destroy })?.into()
+        }
         Command::RestoreConflicts { write, audience } => device
             .restore_conflicts(parse(&write)?, within(audience)?)?
             .into(),

@@ -175,6 +175,9 @@ pub enum Command {
         /// Let it drop tables and columns that hold circles' data, which is erased in every circle
         #[arg(long)]
         destroy: bool,
+        /// Let it add constraints that circles' rows could break. Those rows become conflicts
+        #[arg(long)]
+        set_aside: bool,
     },
     /// Create, alter or drop this device's local tables and search indexes
     Local {

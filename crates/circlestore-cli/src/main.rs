@@ -198,9 +198,11 @@ fn run(
             form,
         } => sql::run(&folder.open()?, sql, strict, &wait, form, output),
         Command::Watch(arguments) => watch::run(&folder.open()?, &arguments, output),
-        Command::Migrate { file, destroy } => {
-            schema::migrate(&folder.open()?, &file, destroy, output)
-        }
+        Command::Migrate {
+            file,
+            destroy,
+            set_aside,
+        } => schema::migrate(&folder.open()?, &file, destroy, set_aside, output),
         Command::Sync {
             follow: true,
             background,

@@ -9,7 +9,7 @@ use crate::{Output, Result, input, output::counted};
 
 pub fn check(file: &Path, output: Output) -> Result<()> {
     let sql = input::schema(file)?;
-    let schema = Schema::check(&Schema::flatten(&sql)).map_err(Error::from)?;
+    let schema = Schema::check_new(&sql).map_err(Error::from)?;
     let notes = Schema::notes(&sql);
     let listed: String = notes.iter().map(|note| format!("{note}\n\n")).collect();
     let tables: Vec<_> = schema
@@ -29,9 +29,19 @@ pub fn check(file: &Path, output: Output) -> Result<()> {
     )
 }
 
-pub fn migrate(device: &Device, file: &Path, destroy: bool, output: Output) -> Result<()> {
+pub fn migrate(
+    device: &Device,
+    file: &Path,
+    destroy: bool,
+    set_aside: bool,
+    output: Output,
+) -> Result<()> {
+    let mut ddl = input::file(file)?;
+    if set_aside {
+        ddl = Schema::setting_aside(&ddl);
+    }
     output.queued(
-        device.migrate_with(&input::file(file)?, Allow { destroy })?,
+        device.migrate_with(&ddl, Allow { destroy })?,
         "migrate the schema",
     )
 }

@@ -129,6 +129,8 @@ rules! {
     holds_outlast_suspensions_and_snapshots: EIGHT,
 
     // Migrations and late writes.
+    /// A late part can name changes that a migration's copy lacks, and readers keep those as conflicts too.
+    parts_tell_of_missed_copies: NINE,
     /// A late write is converted by its writer. A reader follows only renames, added columns and drops.
     writers_convert_late_writes: SEVEN,
     /// A part of a write may end with further conditions, and say what its conflicts are to keep.
@@ -144,6 +146,10 @@ rules! {
     migrations_state_their_reads: EIGHT,
 
     // Deletes and undos.
+    /// The reference history keeps no deleted row, and the parents that a circle's conflicts list are in no digest.
+    history_keeps_no_rows: NINE,
+    /// When an undo brings rows back in the store, each circle gets back what their delete had set aside or nulled.
+    circles_follow_undos: NINE,
     /// The fold files deleted rows, and an undo names them.
     deleted_rows_are_state: SEVEN,
     /// The store's summary also lists the tables with an audience column in which its part inserts or updates.

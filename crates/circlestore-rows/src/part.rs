@@ -112,6 +112,10 @@ pub struct Additions {
     /// From format 8. It travels last, and only if it says anything.
     #[serde(skip)]
     pub after_loss: AfterLoss,
+    /// From format 9, in ascending order: the indexes of the changes that a migration's copy of their rows lacks. They apply,
+    /// and are kept as conflicts too. It travels after all the rest, and only if there are any.
+    #[serde(skip)]
+    pub missed_copies: Vec<u32>,
 }
 
 /// What a part says about writes that a restored log or a reset has lost.
@@ -440,8 +444,11 @@ impl OpenedPart {
             } = &self.terms.additions;
             bytes = pack(bytes, &(handovers, carried_over, seen));
         }
-        if self.tells_of_a_loss() {
+        if self.tells_of_a_loss() || self.has_missed_copies() {
             bytes = pack(bytes, &self.terms.additions.after_loss);
+        }
+        if self.has_missed_copies() {
+            bytes = pack(bytes, &self.terms.additions.missed_copies);
         }
         bytes
     }
@@ -472,6 +479,11 @@ impl OpenedPart {
             || !additions.carried_over.is_empty()
             || !additions.seen.is_empty()
             || self.tells_of_a_loss()
+            || self.has_missed_copies()
+    }
+
+    pub(crate) fn has_missed_copies(&self) -> bool {
+        !self.terms.additions.missed_copies.is_empty()
     }
 
     pub(crate) fn tells_of_a_loss(&self) -> bool {
@@ -530,6 +542,9 @@ impl OpenedPart {
         }
         if !bytes.is_empty() {
             part.terms.additions.after_loss = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            part.terms.additions.missed_copies = take(&mut bytes)?;
         }
         if bytes.is_empty() {
             Ok(part)

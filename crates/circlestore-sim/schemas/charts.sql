@@ -1,5 +1,5 @@
 -- Each write rule on both sides of the line, with delete actions that reach guarded rows from their own audience and from the store.
-CREATE TABLE client (id TEXT PRIMARY KEY DEFAULT (uuid7()), origin TEXT, text TEXT);
+CREATE TABLE client ( /* sets aside: protected rows */ id TEXT PRIMARY KEY DEFAULT (uuid7()), origin TEXT, text TEXT);
 CREATE TABLE place (
   id TEXT PRIMARY KEY DEFAULT (uuid7()), origin TEXT, text TEXT,
   helper TEXT REFERENCES circlestore_users,

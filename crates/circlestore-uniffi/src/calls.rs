@@ -112,10 +112,16 @@ impl Core {
 
     /// Queues a change to the schema, and returns its outbox id. Only an admin may. Dropping a
     /// table that can hold circles' rows, or a column of one, fails with `WouldDestroy` without
-    /// `destroy`.
-    #[uniffi::method(default(destroy = false))]
-    pub async fn migrate(&self, ddl: String, destroy: bool) -> Result<String> {
-        self.queue.run(Command::Migrate { ddl, destroy }).await
+    /// `destroy`. So does a constraint that such rows could break, without that or `set_aside`.
+    #[uniffi::method(default(destroy = false, set_aside = false))]
+    pub async fn migrate(&self, ddl: String, destroy: bool, set_aside: bool) -> Result<String> {
+        self.queue
+            .run(Command::Migrate {
+                ddl,
+                destroy,
+                set_aside,
+            })
+            .await
     }
 
     /// Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none.

@@ -54,6 +54,7 @@ pub struct FeedBatch {
     pub partial: bool,
     pub tables: Vec<FeedTable>,
     pub changes: Vec<FeedChange>,
+    pub erased: bool,
 }
 
 /// An `insert`, `update` or `delete`. Its `before` and `after` give the values as rows.

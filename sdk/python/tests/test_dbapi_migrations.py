@@ -67,6 +67,12 @@ class Migrations(RelayCase):
         self.ada.device.sync()
         self.assertEqual((self.bo_reads("SELECT sql FROM sqlite_schema"), self.bo_reads("SELECT * FROM dose")), before)
 
+    def test_a_constraint_on_circles_rows_needs_a_comment_that_may_stand_alone(self):
+        index = "CREATE UNIQUE INDEX one ON note (circle, body)"
+        self.assert_refused("WouldDestroy", self.commit, "BEGIN", index)
+        self.commit("BEGIN", "/* sets aside: rows */", index)
+        self.assertEqual(len(self.bo_reads("SELECT 1 FROM sqlite_schema WHERE name = 'one'")), 1)
+
     def test_a_rebuild_does_not_erase_a_column_that_the_connection_had_not_seen(self):
         self.ada.execute("PRAGMA table_info(dose)")
         self.bo.verdict(self.bo.migrate("ALTER TABLE dose ADD allergy TEXT"))

@@ -150,8 +150,9 @@ export class Device {
   /**
    * Queues a change to the schema, and returns its outbox id. Only an admin may.
    * Dropping a table that can hold circles' rows, or a column of one, fails with `WouldDestroy` without `destroy`.
+   * So does a constraint that such rows could break, without that or `setAside`.
    */
-  migrate(ddl: string, options: { destroy?: boolean } = {}): Promise<string> {
+  migrate(ddl: string, options: { destroy?: boolean; setAside?: boolean } = {}): Promise<string> {
     return this.#run("migrate", { ddl }, options);
   }
 

@@ -27,6 +27,7 @@ export type VerdictName =
   | "ParentDeleted"
   | "TableDropped"
   | "ColumnDropped"
+  | "MissedCopy"
   | "RowDeleted";
 
 /** Why this device refused a statement or a commit. */

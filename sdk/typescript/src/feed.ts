@@ -26,6 +26,8 @@ export interface FeedBatch {
   /** Every table of a new schema. */
   tables: FeedTable[];
   changes: FeedChange[];
+  /** Whether a later migration's drop has erased some of its changes, or all. */
+  erased: boolean;
 }
 
 /** One row before and after. */

@@ -122,6 +122,9 @@ fn to_json(batch: &FeedBatch) -> Value {
     } else {
         json["tables"] = batch.tables.iter().map(|it| table_to_json(it)).collect();
     }
+    if batch.has_erased_changes {
+        json["erased"] = true.into();
+    }
     json["changes"] = batch.changes.iter().map(change).collect();
     json
 }

@@ -369,12 +369,12 @@ fn a_rebuild_with_another_key_erases_only_the_values_that_it_leaves_out() {
     migrate(
         "DROP TABLE shift; CREATE TABLE shift (a TEXT NOT NULL REFERENCES circlestore_audiences, id TEXT, PRIMARY KEY (a, id))",
     );
-    assert_eq!(told(&batches(&ada)), ["schema"; 3]);
+    let unread = batches(&ada);
+    assert_eq!(told(&unread), ["write", "schema", "schema", "schema"]);
+    assert_eq!(unread[0]["changes"], json!([]));
 }
 
-/// An expected failure: see journal/bugs/unkeyed-1-a-new-key-erases-unread-changes.md.
 #[test]
-#[should_panic(expected = "the write is in no batch")]
 fn an_unread_write_outlasts_a_rebuild_that_drops_its_key() {
     let site = Site::new();
     let relay = site.relay();
@@ -391,5 +391,10 @@ fn an_unread_write_outlasts_a_rebuild_that_drops_its_key() {
         batches(&ada)[0]["kind"],
         "write",
         "the write is in no batch"
+    );
+    let write = &batches(&ada)[0];
+    assert_eq!(
+        (&write["erased"], &write["changes"]),
+        (&json!(true), &json!([]))
     );
 }

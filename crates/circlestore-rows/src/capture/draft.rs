@@ -100,10 +100,11 @@ impl Draft {
         let bytes = additions.clone().fold(bytes, |bytes, it| {
             pack(bytes, &(&it.handovers, &it.carried_over, &it.seen))
         });
-        match self.parts.values().any(OpenedPart::tells_of_a_loss) {
-            true => additions.map(|it| &it.after_loss).fold(bytes, pack),
-            false => bytes,
+        if !(self.parts.values()).any(|it| it.tells_of_a_loss() || it.has_missed_copies()) {
+            return bytes;
         }
+        let bytes = additions.clone().map(|it| &it.after_loss).fold(bytes, pack);
+        additions.map(|it| &it.missed_copies).fold(bytes, pack)
     }
 
     /// The reverse of [`Self::encode`].
@@ -130,6 +131,12 @@ impl Draft {
         if !rest.is_empty() {
             for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
                 (additions.after_loss, rest) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            }
+        }
+        if !rest.is_empty() {
+            for additions in draft.parts.values_mut().map(|it| &mut it.terms.additions) {
+                (additions.missed_copies, rest) =
+                    postcard::take_from_bytes(rest).map_err(damaged)?;
             }
         }
         Ok(draft)

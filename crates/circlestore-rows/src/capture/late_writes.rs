@@ -1,7 +1,7 @@
 //! Converting this device's undecided writes, once it has read a migration that they were not made for.
 //!
 //! A write's values are taken through each statement that converts a row by itself. No other statement is run again, so a
-//! `DELETE`, a backfill or a copy stays as it was without the write. A write with a change that
+//! `DELETE`, a backfill or a copy stays as it was without the write. What a copy lacks is also kept as a conflict. A write with a change that
 //! [cannot be converted](crate::state::converting) stays as it is, and readers make it lose as `SchemaChanged`.
 //!
 //! Each write is converted by itself: its outcome depends on the queue only through the rows on which it was shown. If it
@@ -269,6 +269,13 @@ impl Converting<'_> {
             let converted = missed.convert(change, (read, expected), seen)?;
             check_parents(&converted.change)?;
             let is_copied = converted.change.table() != table.id;
+            let missed_copies = &mut terms.additions.missed_copies;
+            if missed.has_copied_without(change)
+                && tables.rules_at(LATEST)?.parts_tell_of_missed_copies
+                && let Err(place) = missed_copies.binary_search(&(index as u32))
+            {
+                missed_copies.insert(place, index as u32);
+            }
             if terms.strict && !matches!(change, RowChange::Insert { .. }) {
                 let read = self.strict_read(missed, read, edit)?;
                 put(&mut terms.reads, index, read);

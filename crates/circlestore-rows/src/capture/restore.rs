@@ -666,8 +666,8 @@ impl<'a> Restoration<'a> {
         Ok(())
     }
 
-    /// A parent that was too large for the conflicts is taken from the circle's records of deleted rows. The
-    /// conflicts have `listed` the other parents.
+    /// A parent that the conflicts have not `listed` is taken from the records of deleted rows: the store's, or before
+    /// format 9 the circle's.
     ///
     /// A record from before format 7 may be made up. So it adds a row only where one is missing.
     fn bring_back_large_parents(
@@ -679,6 +679,16 @@ impl<'a> Restoration<'a> {
         let (tables, mut large) = (self.tables, Vec::new());
         for parent in tables.unused_records(audience, position, "change = 'parent'") {
             large.extend(tables.row_of_record(&parent?, LATEST)?);
+        }
+        if audience != Audience::Store && tables.rules_at(position)?.history_keeps_no_rows {
+            let listed =
+                BTreeSet::from_iter(listed.iter().map(|(table, row)| Key::primary(table, row)));
+            let is_unlisted = |(table, row): &(&Table, Row)| {
+                !table.referenced_by.is_empty() && !listed.contains(&Key::primary(table, row))
+            };
+            for parent in tables.records_of_parents(position) {
+                large.extend(tables.row_of_record(&parent?, LATEST)?.filter(is_unlisted));
+            }
         }
         if large.is_empty() {
             return Ok(());
@@ -791,6 +801,9 @@ fn listed_parents<'a>(
     let deleted_at = tables.basis_of(audience, position)?.first_filed_at;
     for list in tables.parent_lists(audience, position)? {
         for parent in serde_json::from_str::<Vec<Parent>>(&list).map_err(|_| UNREADABLE)? {
+            if parent.unverified {
+                continue;
+            }
             let content = Content {
                 audience: Audience::Store,
                 position: deleted_at,

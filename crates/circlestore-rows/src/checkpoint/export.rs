@@ -19,6 +19,7 @@ use crate::{
     schema::{LATEST, TableId},
     state::{
         changes::{Bookmark, ChangedColumns},
+        deleted_parents::{CARRIED_BYTES, UNHASHED_LIST},
         deletions::carrying,
         lost::{Lost, sql_length},
         reference_history::{PageChain, ReferenceHistory},
@@ -325,7 +326,7 @@ impl RunWriter {
                 Ok(())
             }
             Section::Schema => self.write_schema(rows, room),
-            Section::Conflicts => self.write_history(rows, CONFLICTS, from, room),
+            Section::Conflicts => self.write_history(rows, &select_conflicts(), from, room),
             Section::Resolved if self.from.is_none() => Ok(()),
             Section::Resolved => self.write_history(rows, RESOLVED, from, room),
             Section::Lost => self.write_history(rows, LOST, self.lost_after, room),
@@ -551,9 +552,16 @@ impl RunWriter {
 
 // Each takes the audience, the position and the ordinal after which to begin, and a bound on
 // positions.
-const CONFLICTS: &str = "SELECT position, ordinal, write, author, error, table_name, change, content, parents, parts \
-    FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
-    ORDER BY position, ordinal";
+fn select_conflicts() -> String {
+    let is_too_long = format!(
+        "octet_length(content) + octet_length(parents) > {CARRIED_BYTES} AND substr(parents, 1, 2) = '{UNHASHED_LIST}'"
+    );
+    format!(
+        "SELECT position, ordinal, write, author, error, table_name, change, content, iif({is_too_long}, NULL, parents), parts \
+         FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
+         ORDER BY position, ordinal"
+    )
+}
 const RESOLVED: &str = "SELECT position, resolved \
     FROM circlestore__resolved WHERE audience = ?1 AND (position, resolved) > (?2, ?3) AND position <= ?4 \
     ORDER BY position, resolved";

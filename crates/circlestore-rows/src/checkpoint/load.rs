@@ -21,6 +21,7 @@ use crate::{
     state::{
         catalog::Catalog,
         conflicts,
+        deleted_parents::mark_unverified_parents,
         lost::{Ends, LossLink, LossPoint, Lost, name_of_loss},
         reference_history::{HistoryPage, PageChain, ReferenceHistory},
         sql,
@@ -178,6 +179,7 @@ impl SectionLoader {
                 ],
             ) => {
                 values.insert(0, self.audience.to_string().into());
+                mark_unverified_parents(rows.catalog().schema(), position, &mut values);
                 let mut target = rows.load_target();
                 conflicts::insert(
                     target.tables().connection(),

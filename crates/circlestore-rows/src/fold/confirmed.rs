@@ -366,7 +366,7 @@ impl Confirmed<'_> {
         let (lists, large) = (self.remains.as_ref())
             .map(|remains| remains.parents(tables, position, keys))
             .unwrap_or_default();
-        self.file_large_parents(audience, large)?;
+        self.file_parents(audience, large)?;
         Ok(lists)
     }
 

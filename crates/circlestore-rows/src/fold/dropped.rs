@@ -7,7 +7,7 @@
 
 use super::{Fold, merge::RowMerge};
 use crate::{
-    Loss, Read, Result, RowChange, Value,
+    Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{ColumnId, Table},
     state::{conflicts::Conflict, edit::RowEdit},
     value::Row,
@@ -37,6 +37,32 @@ impl RowMerge<'_> {
             |error| Conflict::of_change(self.catalog.schema(), position, change, read, error);
         self.conflicts.extend(error.map(conflict));
         !table_is_dropped
+    }
+
+    /// Keeps the changes that a migration's copy lacks, since a later one may drop the original that has them.
+    pub(super) fn note_missed_copies(&mut self, part: &OpenedPart) -> Result<()> {
+        let (indexes, schema) = (&part.terms.additions.missed_copies, self.catalog.schema());
+        if !indexes.is_sorted_by(|a, b| a < b)
+            || indexes
+                .last()
+                .is_some_and(|&it| it as usize >= part.changes.len())
+        {
+            return Err(
+                Loss::Malformed.because("it says that a copy lacks changes which it does not have")
+            );
+        }
+        for index in indexes.iter().map(|&it| it as usize) {
+            let (change, read) = (&part.changes[index], part.terms.reads.get(index));
+            let read = read.cloned().unwrap_or_default();
+            (self.conflicts).push(Conflict::of_change(
+                schema,
+                self.fold.position,
+                change,
+                &read,
+                "MissedCopy",
+            ));
+        }
+        Ok(())
     }
 }
 

@@ -232,13 +232,14 @@ impl Confirmed<'_> {
         Ok(())
     }
 
-    /// Whether circles may keep the rows that these edits take from the store. A moved one lives on in its circle.
+    /// Whether the reference history keeps the rows that these edits take from the store. A moved one lives on in its circle.
     pub(super) fn leaves_parents(&self, merged: &Merged) -> Result<bool> {
-        Ok(!merged.is_a_move || !self.fold.rules()?.moves_leave_no_parents)
+        let rules = self.fold.rules()?;
+        Ok(!(rules.history_keeps_no_rows || merged.is_a_move && rules.moves_leave_no_parents))
     }
 
-    /// Files the store rows that a circle's conflicts need, and are too large for.
-    pub(super) fn file_large_parents(
+    /// Files store rows that circles' conflicts need, and that no other record has.
+    pub(super) fn file_parents(
         &mut self,
         audience: Audience,
         parents: Vec<(TableId, Row)>,

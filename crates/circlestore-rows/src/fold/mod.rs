@@ -245,7 +245,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(|it| !it.terms.additions.seen.is_empty())
                 && !self.rules()?.keys_have_holders
             || part.is_some_and(OpenedPart::tells_of_a_loss)
-                && !self.rules()?.parts_tell_of_lost_writes;
+                && !self.rules()?.parts_tell_of_lost_writes
+            || part.is_some_and(OpenedPart::has_missed_copies)
+                && !self.rules()?.parts_tell_of_missed_copies;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -374,6 +376,7 @@ impl<'a> Fold<'a> {
         }
         (undone.into_iter()).try_for_each(|it| merge.apply(&it.change, it.source, &it.read))?;
         merge.follow_handovers(&part.terms.additions.handovers)?;
+        merge.note_missed_copies(part)?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
         merge.conflicts.extend(self.carried_over(audience, part)?);

@@ -780,6 +780,10 @@ impl<'a> Rewriting<'a> {
     fn finish(mut self) -> Result<()> {
         self.store_conflicts()?;
         let born: Vec<_> = self.taken.into_iter().collect();
+        if self.tables.rules_at(self.position)?.history_keeps_no_rows && !self.deaths.is_empty() {
+            let parents = std::mem::take(&mut self.remains).into_values().collect();
+            self.confirmed.file_parents(Audience::Store, parents)?;
+        }
         ReferenceHistory(self.tables.connection()).record(
             self.confirmed.origin,
             &born,

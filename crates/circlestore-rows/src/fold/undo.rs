@@ -233,6 +233,7 @@ impl Fold<'_> {
                 additions,
                 &additions.handovers,
                 &additions.carried_over,
+                &additions.missed_copies,
             )
         }
         let parts = write.by_audience().into_iter();

@@ -73,6 +73,8 @@ struct SearchIndex {
     keys: String,
     content: Option<ExternalContent>,
     steps: StepLimit,
+    /// As in its [`SearchPlan`].
+    only_on_update: Option<(String, String)>,
 }
 
 /// What comes of running a feed for one row.
@@ -113,6 +115,9 @@ impl Searches {
                 keys: keys_table(name),
                 content: content.filter(|_| catalog.installed()),
                 steps: StepLimit::of(0, progress),
+                only_on_update: (catalog.schema().search_plans().iter())
+                    .find(|it| it.name == name)
+                    .and_then(|it| it.only_on_update.clone()),
             });
         };
         let mut select = connection.prepare("SELECT name, source FROM circlestore__searches")?;
@@ -226,6 +231,14 @@ impl Searches {
         for search in self.named_in(sql) {
             if search.feeds.is_empty() {
                 continue;
+            } else if let Some((trigger, table)) = &search.only_on_update
+                && is_named(&search.name, sql)
+            {
+                return Err(Loss::CheckFailed.because(format!(
+                    "only the UPDATE trigger {trigger} gives the search index {} entries for {table}, and a device cannot tell \
+                     which rows have been updated; add a trigger AFTER INSERT ON {table} with the same INSERT, and a WHEN that reads only `new`",
+                    search.name
+                )));
             } else if !search.backlog(db).is_empty()? && is_named(&search.name, sql) {
                 return Err(Error::IndexIncomplete(search.name.clone()));
             } else if !search.doubts(db).is_empty()? && is_named(&search.name, sql) {

@@ -586,7 +586,20 @@ impl Rows {
     /// Each audience that has records of deleted rows, with those that are older than the retention by this
     /// device's clock.
     pub fn expired_deletions(&self) -> Result<BTreeMap<Audience, Option<Expired>>> {
-        forgetting::expired(&self.connection, self.entropy.unix_ms())
+        let mut all = forgetting::expired(&self.connection, self.entropy.unix_ms())?;
+        for (&audience, expired) in &mut all {
+            if let Some(Expired { through, .. }) = *expired
+                && !self.tables().has_records_to_forget(audience, through)?
+            {
+                *expired = None;
+            }
+        }
+        Ok(all)
+    }
+
+    /// A circle whose checkpoints end before this position holds back reference history that is past the retention.
+    pub fn last_forgotten_history(&self) -> Result<Position> {
+        self.tables().last_forgotten_history()
     }
 
     /// Whether [`forget_deletions`](Self::forget_deletions) would have anything to do.

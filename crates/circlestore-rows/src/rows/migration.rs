@@ -148,6 +148,7 @@ impl Rows {
         migrated.check_continuity(&schema, ddl)?;
         migrated.check_loses_no_merge_rule(ddl)?;
         migrated.check_column_order(&schema, ddl)?;
+        migrated.check_exposes_no_protected_rows(&schema, ddl)?;
         migrated.check_replaces_no_view(&schema, ddl)?;
         migrated.check_skips_no_trigger(&schema, ddl)?;
         migrated.check_counts_on_no_deleted_key(&schema, ddl)?;

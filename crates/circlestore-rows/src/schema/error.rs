@@ -33,7 +33,7 @@ pub enum SchemaRule {
     ParentMissing,
     /// A migration deletes a row that one of the store's references without CASCADE or SET NULL.
     RowStillReferenced,
-    /// A migration drops data in circles, and its author has not allowed that.
+    /// A migration drops data in circles, or could set their rows aside, and its author has not allowed that.
     WouldDestroy,
     /// A migration, or a rule for each row, would be too much work for its readers.
     TooCostly,

@@ -363,6 +363,24 @@ impl Problem {
                 "an admin cannot see what other circles keep there, and no conflict keeps a copy",
                 "have each circle copy what it needs, then migrate with --destroy (in an SDK, the option `destroy`)",
             ),
+            Self::SetsRowsAside(what) => explanation(
+                WouldDestroy,
+                &format!(
+                    "circles' rows of `{subject}` could fail on {what} here, and would then leave the table"
+                ),
+                "an admin cannot see other circles' rows. One that fails is set aside as a conflict, until a member mends it",
+                "have each circle check its rows, then migrate with --set-aside, or put `/* sets aside: rows */` in the migration",
+            ),
+            Self::ExposesProtectedRows(parent) => unsupported(
+                &format!(
+                    "a delete of `{parent}` cascades into `{subject}`, whose write rules let fewer people delete"
+                ),
+                "a delete in the store cannot be refused for a circle's rows, so whoever may delete the parent could remove them",
+                &format!(
+                    "give `{parent}` the rule `/* delete: admins */`, or use ON DELETE SET NULL; \
+                     to accept it, put `/* sets aside: protected rows */` in the text"
+                ),
+            ),
             Self::AddsGeneratedColumn => unsupported(
                 &format!("a generated column cannot be added to `{subject}`"),
                 UNSEEN_ROWS,

@@ -48,6 +48,7 @@ mod past;
 mod private_names;
 mod problem;
 mod proofreading;
+mod protected_rows;
 mod report;
 mod rewrite;
 mod rowids;
@@ -369,8 +370,12 @@ impl Schema {
     pub(crate) fn encode(&self) -> Vec<u8> {
         let feeds = self.search_plans.iter().flat_map(|it| &it.feeds);
         let bytes = crate::value::pack(Vec::new(), &(self, &self.side_effects, &self.read_closely));
-        feeds
+        let bytes = feeds
             .map(|it| &it.as_triggered)
+            .fold(bytes, crate::value::pack);
+        let plans = self.search_plans.iter();
+        plans
+            .map(|it| &it.only_on_update)
             .fold(bytes, crate::value::pack)
     }
 
@@ -383,6 +388,17 @@ impl Schema {
             (schema.read_closely, rest) = postcard::take_from_bytes(rest).ok()?;
             for feed in schema.search_plans.iter_mut().flat_map(|it| &mut it.feeds) {
                 (feed.as_triggered, rest) = postcard::take_from_bytes(rest).ok()?;
+            }
+            if rest.is_empty() && !schema.search_plans.is_empty() {
+                // A library of format 8 has stored it. Its indexes were built by its own feeds, so those stay.
+                let plans = SchemaChecker::default().search_plans_of(&schema);
+                for (stored, plan) in schema.search_plans.iter_mut().zip(plans) {
+                    stored.only_on_update = plan.only_on_update;
+                }
+                return Some(schema);
+            }
+            for plan in &mut schema.search_plans {
+                (plan.only_on_update, rest) = postcard::take_from_bytes(rest).ok()?;
             }
         } else if !schema.search_plans.is_empty() {
             // A library before format 8 has stored it, with other feeds.

@@ -91,6 +91,10 @@ pub(super) enum Problem {
     BrokenByRows(LossDetail),
     /// The table, or the table and its column.
     ErasesInCircles(String),
+    /// What a circle's row could break, in words.
+    SetsRowsAside(&'static str),
+    /// The store's table whose deletes reach them.
+    ExposesProtectedRows(String),
     /// The table and the column.
     MovesColumnInCircles(String),
     AddsGeneratedColumn,

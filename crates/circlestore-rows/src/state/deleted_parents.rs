@@ -1,12 +1,19 @@
 //! The store rows that one write deleted from under circles, so that what was set aside can come
 //! back with them.
 //!
-//! They travel in the reference history, since that is all that a circle's fold sees of the store.
+//! They come from the store's [records](super::deletions), which last only for the retention. A circle that is
+//! replayed after that finds none, and must still reach the state of those who folded it at the time. So a conflict's
+//! list of parents is *no state*: no digest covers it, and no verdict depends on it.
+//!
+//! Before format 9 they travelled in the reference history, and the lists of that time are state.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
-use circlestore_protocol::{Position, limits};
-use serde_json::Value as Json;
+use circlestore_protocol::{Audience, Position, limits};
+use serde_json::{Map, Value as Json};
 
 use super::{
     conflicts::row_content,
@@ -14,25 +21,47 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Result,
+    Result, Value,
     key::Key,
-    schema::{Table, TableId},
+    schema::{Schema, Table, TableId},
     value::Row,
 };
 
 /// The most bytes of parents that one conflict keeps. A checkpoint can carry a record of several
 /// times that.
 const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
+/// A larger parent has a list to itself. A checkpoint carries that if the conflict then has no more than this.
+pub(crate) const CARRIED_BYTES: usize = 56 << 20;
+/// How a list starts that is no state. The others have no space there.
+pub(crate) const UNHASHED_LIST: &str = "[ ";
+/// The place of `parents` in a row of `circlestore_conflicts`.
+const PARENTS: usize = 9;
 
 #[derive(Default)]
 pub(crate) struct DeletedParents {
     rows: Vec<(TableId, Row)>,
     by_key: BTreeMap<Key, usize>,
+    /// Whether they come from records.
+    are_no_state: bool,
 }
 
 impl DeletedParents {
     pub(crate) fn at(tables: Tables<'_>, position: Position) -> Result<Self> {
         let mut remains = Self::default();
+        if tables.rules_at(position)?.history_keeps_no_rows {
+            remains.are_no_state = true;
+            for record in tables.records_of_parents(position) {
+                let (record, schema) = (record?, tables.catalog().schema());
+                // A list has the values of its own position, and a later migration may have converted the record's.
+                if record.deleted(schema).is_some_and(|it| {
+                    it.as_of == position && !tables.catalog().referenced_keys(it.table).is_empty()
+                }) && let Some((table, row)) = tables.row_of_record(&record, position)?
+                {
+                    remains.add(tables, table.id, row);
+                }
+            }
+            return Ok(remains);
+        }
         ReferenceHistory(tables.connection()).scan_at(position, |page| {
             if let HistoryPage::Remains(table, row) = page {
                 remains.add(tables, table, row);
@@ -80,13 +109,67 @@ impl DeletedParents {
                 Some(list) if list.len() + parent.len() <= LIST_BYTES => {
                     list.extend([",", &parent])
                 }
-                // A checkpoint might not be able to carry a conflict that kept it.
-                _ if parent.len() > LIST_BYTES => large.push((table.id, row.clone())),
+                // A checkpoint might not be able to carry a conflict that kept it, and may leave out only what is no state.
+                _ if parent.len() > LIST_BYTES && !self.are_no_state => {
+                    large.push((table.id, row.clone()))
+                }
                 _ => lists.push(parent),
             }
         }
-        let lists = lists.into_iter().map(|list| format!("[{list}]"));
+        let start = if self.are_no_state {
+            UNHASHED_LIST
+        } else {
+            "["
+        };
+        let lists = lists.into_iter().map(|list| format!("{start}{list}]"));
         (lists.collect(), large)
+    }
+}
+
+impl<'a> Tables<'a> {
+    /// The store's records of the rows that the write or the migration at `position` has deleted.
+    pub(crate) fn records_of_parents(&self, position: Position) -> super::deletions::Records<'a> {
+        self.records_at(Audience::Store, position, "change IN ('delete', 'parent')")
+    }
+}
+
+fn unhashed_list(conflict: &[Value]) -> Option<&str> {
+    let list = conflict.get(PARENTS)?.as_text()?;
+    list.starts_with(UNHASHED_LIST).then_some(list)
+}
+
+/// A row of `circlestore_conflicts`, without a list that is no state.
+pub(super) fn without_unhashed_list(conflict: &[Value]) -> Cow<'_, [Value]> {
+    match unhashed_list(conflict) {
+        Some(_) => [
+            &conflict[..PARENTS],
+            &[Value::Null],
+            &conflict[PARENTS + 1..],
+        ]
+        .concat()
+        .into(),
+        None => conflict.into(),
+    }
+}
+
+/// Nobody has vouched for such a list in a checkpoint. So a loader marks the parents that its publisher could not have
+/// inserted herself, or she could have a restorer with more rights insert a made-up row.
+pub(crate) fn mark_unverified_parents(schema: &Schema, position: Position, conflict: &mut Row) {
+    let Some(list) = unhashed_list(conflict) else {
+        return;
+    };
+    let is_guarded = |parent: &Map<String, Json>| {
+        let name = parent.get("table").and_then(Json::as_str);
+        let table = name.and_then(|it| schema.table_named_at(it, position));
+        table.is_none_or(|it| it.rules().admins_write || it.rules().author.is_some())
+    };
+    let mut parents: Vec<Map<String, Json>> = serde_json::from_str(list).unwrap_or_default();
+    if parents.is_empty() || parents.iter().any(is_guarded) {
+        for parent in parents.iter_mut().filter(|it| is_guarded(it)) {
+            parent.insert("unverified".into(), true.into());
+        }
+        let marked = Vec::from_iter(parents.into_iter().map(|it| Json::from(it).to_string()));
+        conflict[PARENTS] = format!("{UNHASHED_LIST}{}]", marked.join(",")).into();
     }
 }
 

@@ -80,11 +80,11 @@ impl Sum {
 
     /// Takes a row of `circlestore_conflicts`.
     pub(crate) fn add_conflict(&mut self, row: &Row) {
-        self.count(Sign::Plus, &pack(vec![b'c'], &hashed_conflict(row)));
+        self.count(Sign::Plus, &conflict_element(row));
     }
 
     pub(crate) fn remove_conflict(&mut self, row: &Row) {
-        self.count(Sign::Minus, &pack(vec![b'c'], &hashed_conflict(row)));
+        self.count(Sign::Minus, &conflict_element(row));
     }
 
     pub(super) fn add_deleted(&mut self, record: &Record) {
@@ -314,4 +314,9 @@ fn conclude(tables: Tables<'_>, audience: Audience, mut sum: Sum, lost: LossLink
         "circlestore 2027-01 digest of an audience",
         &state,
     )))
+}
+
+fn conflict_element(row: &Row) -> Vec<u8> {
+    let row = super::deleted_parents::without_unhashed_list(row);
+    pack(vec![b'c'], &hashed_conflict(&row))
 }

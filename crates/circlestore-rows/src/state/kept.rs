@@ -147,6 +147,11 @@ impl Kept {
         self.is_set_aside() || self.is_by_a_migration
     }
 
+    /// Whether it is a change that applied, but for its dropped columns or a migration's copy of its row.
+    fn has_applied(&self) -> bool {
+        matches!(&*self.error, "ColumnDropped" | "MissedCopy")
+    }
+
     /// Whether it is an insert that had no effect, or a row that a migration has set aside.
     pub(crate) fn is_an_insert(&self) -> bool {
         self.change.as_deref() == Some("insert")
@@ -186,8 +191,7 @@ impl Kept {
 
     /// The change that restores it.
     pub(crate) fn redo(&self, tables: Tables<'_>, by: Redoing) -> Result<Redone> {
-        // Such a change applied, but for its dropped columns.
-        if self.error == "ColumnDropped" {
+        if self.has_applied() {
             return Ok(Ok(None));
         }
         let kind = match self.is_set_aside() {
@@ -225,7 +229,7 @@ impl Kept {
             return Ok(None);
         };
         let table = schema.table_named_at(name, self.position);
-        let is_a_lost_change = !self.is_a_former_row() && self.error != "ColumnDropped";
+        let is_a_lost_change = !self.is_a_former_row() && !self.has_applied();
         let Some(table) = table.filter(|it| is_a_lost_change && it.past.dropped.is_none()) else {
             return Ok(None);
         };

@@ -12,6 +12,9 @@ use crate::Result;
 pub(crate) struct Parent {
     pub(crate) table: String,
     pub(crate) content: Map<String, Json>,
+    /// Whether only [a checkpoint's publisher](super::deleted_parents::mark_unverified_parents) says so.
+    #[serde(default)]
+    pub(crate) unverified: bool,
 }
 
 impl Tables<'_> {

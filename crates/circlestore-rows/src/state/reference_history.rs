@@ -44,7 +44,7 @@ pub(crate) enum HistoryPage {
         author: UserId,
         gone: Vec<Gone>,
     },
-    /// A deleted row that something could reference.
+    /// Before format 9: a deleted row that something could reference.
     Remains(TableId, Row),
     /// What an admin has told of a lost log's deletes. No verdict depends on it. It is here so
     /// that a checkpoint takes no member past it.

@@ -36,6 +36,12 @@ fn lost_now() -> Option<Loss> {
     by_format(None, Some(Loss::SchemaChanged))
 }
 
+/// How many conflicts there are, apart from changes that applied and that a copy lacks.
+fn unapplied(member: &Member) -> usize {
+    let conflicts = member.device.conflicts().into_iter();
+    conflicts.filter(|it| !it.starts_with("MissedCopy")).count()
+}
+
 fn member_of(schema: &str) -> Member {
     let member = Member::new(schema);
     let formats = [(Position::START, FORMAT.get())];
@@ -247,7 +253,7 @@ fn a_late_insert_is_not_merged_into_a_row_that_would_keep_what_a_migration_made_
         member.migrate(ddl);
         assert_eq!(member.fold(&insert), loss, "{late} across {ddl}");
         assert_eq!(member.device.read("SELECT * FROM dose ORDER BY id"), rows);
-        assert_eq!(member.device.conflicts().len(), usize::from(loss.is_some()));
+        assert_eq!(unapplied(&member), usize::from(loss.is_some()));
     }
 }
 
@@ -343,7 +349,7 @@ fn after_missing(late: &str, migrations: &[&str]) -> (Option<Loss>, String) {
     if loss.is_some() {
         member.write(late);
     } else {
-        assert_eq!(member.device.conflicts(), [""; 0], "{migrations:?}");
+        assert_eq!(unapplied(&member), 0, "{migrations:?}");
     }
     member.assert_a_newcomer_agrees();
     (loss, amounts.join(" "))
@@ -1210,7 +1216,7 @@ fn after_meeting_each(late: &str, migrations: &[&str]) -> (Option<Loss>, String)
         draft = Draft::decode(&draft.encode()).unwrap();
     }
     let loss = member.device.loss(&Entry::new(draft.parts));
-    assert_eq!(member.device.conflicts().len(), usize::from(loss.is_some()));
+    assert_eq!(unapplied(&member), usize::from(loss.is_some()));
     let amounts = member.device.read("SELECT amount FROM price ORDER BY id");
     (loss, amounts.join(" "))
 }

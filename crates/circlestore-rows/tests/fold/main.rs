@@ -11,6 +11,7 @@ mod device;
 mod dishonest;
 mod drops;
 mod false_checkpoints;
+mod forgotten_parents;
 mod full_text;
 mod golden;
 mod histories;

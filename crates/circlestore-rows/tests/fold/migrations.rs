@@ -255,3 +255,39 @@ fn a_backfill_fires_the_trigger_that_writes_its_own_table_or_is_refused() {
         );
     }
 }
+
+#[test]
+fn a_migration_exposes_no_more_protected_rows_than_its_schema_did() {
+    let circle = "circle TEXT NOT NULL REFERENCES circlestore_circles";
+    let child = |name: &str, rule: &str, parent: &str| {
+        format!(
+            "CREATE TABLE {name} ({rule} {circle}, id TEXT REFERENCES {parent} ON DELETE CASCADE, PRIMARY KEY (circle, id));"
+        )
+    };
+    let mut device = Device::new(
+        &format!(
+            "CREATE TABLE bed (id TEXT PRIMARY KEY); CREATE TABLE patient (/* delete: admins */ id TEXT PRIMARY KEY); {} {} {}",
+            child("exposed", "/* write: append */", "bed"),
+            child("open", "", "bed"),
+            child("guarded", "/* write: append */", "patient"),
+        ),
+        &[],
+    );
+    let mut refusal = |ddl: &str| {
+        let ddl = circlestore_rows::schema::Schema::prepare_migration(ddl, 0);
+        let errors = device.rows.preview_migration(&[], &ddl, Position(1)).err();
+        errors.map(|it| it.name())
+    };
+    assert_eq!(refusal("ALTER TABLE exposed ADD note TEXT"), None);
+    for ddl in [
+        &child("another", "/* delete: managers */", "bed"),
+        "ALTER TABLE open SET RULES /* write: append */;",
+        "ALTER TABLE patient SET RULES /* write: anyone */;",
+    ] {
+        assert_eq!(refusal(ddl), Some("UnsupportedSchema"), "{ddl}");
+        assert_eq!(
+            refusal(&format!("{ddl} /* sets aside: protected rows */")),
+            None
+        );
+    }
+}

@@ -153,14 +153,30 @@ fn a_row_has_one_entry_however_its_key_has_been_spelled() {
 }
 
 #[test]
-fn an_update_trigger_indexes_only_the_rows_that_its_condition_asks_for() {
-    for condition in ["new.parent", "(new.parent AND NOT old.parent)"] {
+fn an_index_that_only_an_update_trigger_feeds_is_searched_once_an_insert_trigger_does_too() {
+    for condition in [
+        "new.parent",
+        "(new.parent AND NOT old.parent)",
+        "new.body <> old.body",
+        "old.parent = 0 AND new.parent BETWEEN 1 AND 2",
+    ] {
         let schema = format!(
             "{TABLES} CREATE TRIGGER a AFTER UPDATE ON page WHEN {condition}
              BEGIN INSERT INTO found (rowid, body) VALUES (new.id, new.body); END"
         );
         let mut device = Device::new(&schema, &[]);
         device.write("INSERT INTO page VALUES (1, 0, 'oat'), (2, 0, 'oat'); UPDATE page SET parent = 1 WHERE id = 1");
+        device.commit();
+        let refusal = device.rows.query(ENTRIES, &[]).unwrap_err();
+        assert_eq!(refusal.name(), "CheckFailed");
+        assert!(
+            refusal.to_string().contains("AFTER INSERT ON page"),
+            "{refusal}"
+        );
+        device.migrate(
+            "CREATE TRIGGER b AFTER INSERT ON page WHEN new.parent
+             BEGIN INSERT INTO found (rowid, body) VALUES (new.id, new.body); END",
+        );
         device.commit();
         assert_eq!(device.read("SELECT rowid FROM found('oat')"), ["1"]);
     }

@@ -667,7 +667,8 @@ pub fn joining_from(device: &mut Device) -> Device {
 }
 
 #[test]
-fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size_under_any_rule() {
+fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size_unless_it_could_be_forged()
+{
     for rule in ["anyone", "admins"] {
         let (mut device, delete) = with_a_large_parent_deleted();
         device.migrate(&format!(
@@ -678,6 +679,15 @@ fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size_under_a
         newcomer.forget_all();
         let in_the_store = "SELECT 1 FROM circlestore_deletions WHERE audience = 'store'";
         assert_eq!(newcomer.read(in_the_store), [""; 0]);
+        if rule == "admins" {
+            assert!(restore(&mut newcomer, &delete).is_err());
+            let kept =
+                "SELECT length(parents ->> '$[0].content.a') > 0, parents ->> '$[0].unverified'
+                FROM circlestore_conflicts WHERE parents NOT NULL";
+            assert_eq!(newcomer.read(kept), ["1|1"]);
+            // A member who was there still can.
+            newcomer = device;
+        }
         assert_eq!(restore(&mut newcomer, &delete), Ok(()));
         let patient = newcomer.read("SELECT length(a || b) FROM patient");
         assert_eq!(patient, ["3000000"]);

@@ -8,6 +8,7 @@ mod installing;
 mod migrating;
 mod notes;
 mod rules;
+mod setting_aside;
 
 use std::sync::{
     Arc,

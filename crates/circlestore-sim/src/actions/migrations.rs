@@ -91,6 +91,10 @@ fn migrate(world: &mut World, statement: fn(&mut Rng, &ModelTable) -> Option<Str
     let Some(ddl) = ddl else { return Ok(()) };
     let destroy = world.rng.u8(..5) > 0;
     let allow = Allow { destroy };
+    let ddl = match table.in_circles && ddl.contains("CREATE TABLE fresh") {
+        true => ddl + " /* sets aside: rows */",
+        false => ddl,
+    };
     queue_allowing(world, phone, &ddl, true, allow, |device| {
         device.migrate_with(&ddl, allow)
     })

@@ -15,7 +15,7 @@ CREATE TABLE fresh (audience TEXT NOT NULL REFERENCES circlestore_circles, id TE
 origin TEXT, text TEXT, visit TEXT REFERENCES visit ON DELETE CASCADE, PRIMARY KEY (audience, id), CHECK (text <> ''));
 INSERT INTO fresh (audience, id, origin, text, visit) SELECT audience, id, origin, text, visit FROM note;
 DROP TABLE note;
-ALTER TABLE fresh RENAME TO note";
+ALTER TABLE fresh RENAME TO note /* sets aside: rows */";
 
 impl World {
     /// The nurse makes a write offline, and the founder then forbids empty notes. Returns how the write ends,

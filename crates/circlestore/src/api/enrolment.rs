@@ -141,8 +141,8 @@ impl Device {
         if !has_rows && !new.schema.is_empty() {
             Schema::proofread(&new.schema)?;
         }
+        Schema::check_new(&new.schema)?;
         let file = Schema::flatten(&new.schema);
-        Schema::check(&file)?;
         let (schema, _) = Schema::split(&file);
         if schema.len() > limits::WRITE_BYTES {
             return Err(Error::WriteTooLarge(schema.len()));

@@ -123,7 +123,8 @@ impl Device {
     /// device has now, with the migrations that it has queued.
     ///
     /// It fails with `WouldDestroy` if it drops a table that can hold circles' rows or a column of
-    /// one, or if it deletes or overwrites such rows.
+    /// one, or if it deletes or overwrites such rows. It does so too if they could break one of its constraints, unless
+    /// it has the comment of [`Schema::setting_aside`].
     pub fn migrate(&self, ddl: &str) -> Result<WriteId> {
         self.migrate_with(ddl, Allow::default())
     }
@@ -185,6 +186,7 @@ impl Device {
                 .preview_migration(&earlier, ddl, position)?;
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
+                migrated.check_keeps_circles_rows(ddl)?;
             }
             file_store::mentions::note_migration(database, ddl)?;
             let queued = QueuedMigration {

@@ -78,7 +78,7 @@ impl Device {
     /// The offline half of [`Self::create`]. The first sync does the rest.
     pub fn prepare_create(path: &Path, new: &NewStore, options: Options) -> Result<Self> {
         Dialer::new(&new.relays, &options)?;
-        crate::schema::Schema::check(&crate::schema::Schema::flatten(&new.schema))?;
+        crate::schema::Schema::check_new(&new.schema)?;
         let folder = Folder::open(path, options, true)?;
         let device = folder.make_device(|syncer| {
             Self::create_beside(syncer, folder.files(), Arc::new(SystemEntropy), new)

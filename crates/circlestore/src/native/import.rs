@@ -184,7 +184,7 @@ pub(super) fn prepare_import(
     let request = request(new, from)?;
     let source = open_source(from)?;
     let new = with_schema(new, &source)?;
-    Schema::check(&Schema::flatten(&new.schema))?;
+    Schema::check_new(&new.schema)?;
     let folder = Folder::open(path, options, true)?;
     if let Ok(earlier) = Device::open_in(folder.files(), Arc::new(SystemEntropy))
         && earlier.lock().read(|it| has_only_begun(it, request))?

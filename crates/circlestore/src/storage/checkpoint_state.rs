@@ -282,6 +282,25 @@ impl Schedule {
         }
     }
 
+    /// Whether `user` should publish a full checkpoint of a circle that `began` before the `forgotten` part of the reference
+    /// history, so that this can be pruned. The store forgets by time, so each circle needs about one in a retention.
+    ///
+    /// Relays trim only under the full checkpoints of two users, so members take turns unless she `is_alone`.
+    pub fn holds_history_back(
+        &self,
+        rules: &CheckpointRules,
+        (began, forgotten): (Position, Position),
+        (user, is_alone): (Option<UserId>, impl FnOnce() -> bool),
+    ) -> bool {
+        let is_anothers = self.full_checkpoint_by != user;
+        self.weight > 0
+            && began < forgotten
+            && self.full_checkpoint.is_none_or(|(last, rows)| {
+                last.through < forgotten && (is_anothers || is_alone())
+                    || is_anothers && !self.is_seconded && rows < rules.first_weight
+            })
+    }
+
     /// Whether `user` would follow her own full checkpoint with another, only because her device cannot make
     /// a delta checkpoint. Each one starts the wait for a second user's again, and relays need that to trim.
     pub fn would_put_off_seconding(

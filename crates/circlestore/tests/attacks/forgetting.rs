@@ -77,9 +77,50 @@ impl Mistake {
     }
 
     fn count_forgets(&self) -> usize {
+        self.count(|it| matches!(it, WriteKind::Forget(_)))
+    }
+
+    fn count(&self, is_counted: impl Fn(&WriteKind) -> bool) -> usize {
         let log = self.stage.engine.full_records(self.ben.store());
         let writes = log.iter().filter_map(|it| it.record.entry.write());
-        (writes.filter(|it| matches!(it.kind, WriteKind::Forget(_)))).count()
+        writes.filter(|it| is_counted(&it.kind)).count()
+    }
+
+    /// Ann has deleted a patient, which has nulled a reference in her quiet circle with Ben.
+    fn with_a_nulled_reference() -> Self {
+        let mut stage = Stage::with_schema(
+            "CREATE TABLE patient (id TEXT PRIMARY KEY);
+             CREATE TABLE note (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, patient TEXT REFERENCES patient ON DELETE SET NULL)",
+        );
+        let anns_clock = Arc::new(Ahead::default());
+        stage.relay.set_unix_ms(SystemEntropy.unix_ms());
+        let (ann, ben) = (
+            stage.hire_with("Ann", anns_clock.clone()),
+            stage.hire("Ben"),
+        );
+        let team = stage.circle(&ann, &[&ben]);
+        run(
+            &ann,
+            &format!("INSERT INTO patient VALUES ('p'); INSERT INTO note VALUES ('{team}', 'p')"),
+        );
+        let delete = ann
+            .execute("DELETE FROM patient", &[])
+            .unwrap()
+            .write
+            .unwrap();
+        stage.sync(&[&ann, &ben]);
+        Self {
+            stage,
+            anns_clock,
+            ann,
+            ben,
+            delete,
+        }
+    }
+
+    /// Both sync twice, and publish what is due.
+    fn settle(&mut self) {
+        (self.stage).sync(&[&self.ann, &self.ben, &self.ann, &self.ben]);
     }
 }
 
@@ -185,4 +226,40 @@ fn a_publisher_has_expired_rows_forgotten_before_it_reads_any_for_a_checkpoint()
     let mut kinds = kinds.skip_while(|it| **it == WriteKind::Changes);
     assert!(matches!(kinds.next(), Some(WriteKind::Forget(_))));
     assert_eq!(kinds.next(), Some(&WriteKind::Pin));
+}
+
+#[test]
+fn a_circle_logs_nothing_for_records_that_would_only_be_renewed() {
+    let mut it = Mistake::with_a_nulled_reference();
+    for weeks in [2, 4, 6] {
+        it.pass(weeks * WEEK_MS);
+        it.settle();
+        assert_eq!(
+            it.count_forgets(),
+            1,
+            "only the store has anything to forget"
+        );
+    }
+    assert_eq!(
+        column(&it.ben, "SELECT change FROM circlestore_deletions"),
+        ["update".into()]
+    );
+}
+
+#[test]
+fn two_members_of_a_quiet_circle_publish_a_checkpoint_once_the_store_has_forgotten_a_later_delete()
+{
+    let mut it = Mistake::with_a_nulled_reference();
+    it.stage.rules = circlestore::CheckpointRules {
+        spread_ms: 1,
+        ..Default::default()
+    };
+    let checkpoints = |it: &Mistake| it.count(|it| matches!(it, WriteKind::Manifest(_)));
+    it.settle();
+    assert_eq!(checkpoints(&it), 0);
+    for weeks in [2, 4] {
+        it.pass(weeks * WEEK_MS);
+        it.settle();
+        assert_eq!(checkpoints(&it), 2);
+    }
 }

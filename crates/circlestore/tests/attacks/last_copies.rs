@@ -929,7 +929,7 @@ fn nor_does_one_that_a_new_reference_takes_outside_its_audience() {
     let (mut stage, ada) = with_voided_on(stage, &writes);
     let rebuild = format!(
         "CREATE TABLE new ({columns}, FOREIGN KEY (place, note) REFERENCES note ON DELETE CASCADE);
-         INSERT INTO new SELECT * FROM link; DROP TABLE link; ALTER TABLE new RENAME TO link"
+         INSERT INTO new SELECT * FROM link; DROP TABLE link; ALTER TABLE new RENAME TO link /* sets aside: rows */"
     );
     ada.migrate(&rebuild).unwrap();
     stage.sync(&[&ada]);

@@ -331,7 +331,7 @@ fn a_late_change_is_kept_if_a_migration_has_overwritten_replaced_or_archived_its
         assert_eq!(it.migrate(migration), "applied");
         it.sync();
         assert_eq!(
-            it.read("SELECT error FROM circlestore_conflicts"),
+            it.read("SELECT error FROM circlestore_conflicts WHERE error <> 'MissedCopy'"),
             error,
             "{migration}"
         );

@@ -38,7 +38,7 @@ fn a_move_that_meets_a_delete_in_the_store_loses_and_leaves_one_copy_to_bring_ba
 #[test]
 fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_whoever_restores() {
     let mut stage = Stage::with_schema(
-        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+        "CREATE TABLE patient (id TEXT PRIMARY KEY); /* sets aside: protected rows */
          CREATE TABLE med ( /* delete: managers */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
              patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));",
     );
@@ -68,7 +68,7 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_whoever_r
 #[test]
 fn a_newcomer_restores_another_authors_rows_but_for_one_that_she_has_deleted_since() {
     let mut stage = Stage::with_schema(
-        "CREATE TABLE patient (id TEXT PRIMARY KEY);
+        "CREATE TABLE patient (id TEXT PRIMARY KEY); /* sets aside: protected rows */
          CREATE TABLE med ( /* write: author(nurse) */ circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
              nurse TEXT REFERENCES circlestore_users, patient TEXT REFERENCES patient ON DELETE CASCADE,
              PRIMARY KEY (circle, id));",

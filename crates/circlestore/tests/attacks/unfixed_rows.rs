@@ -1,7 +1,6 @@
 //! The known issues of rows, each as a test that is expected to fail. `journal/bugs/` says what has been tried.
 
 use crate::{
-    backups::outcome,
     lost_predecessors::{CIRCLE, Pair, write},
     stage::column,
 };
@@ -15,21 +14,6 @@ fn ward() -> Pair {
     let rows = "INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES ('insulin', 1);
         INSERT INTO chart VALUES ($, 'day', 1), ($, 'night', 1)";
     Pair::new(&schema, rows)
-}
-
-// Known issue K14.
-#[test]
-#[should_panic(expected = "the copy lacks it")]
-fn a_late_write_reaches_a_migrations_copy_of_its_table_or_loses() {
-    let mut it = ward();
-    let late = write(&it.ben, "UPDATE bed SET patient = 'Rose'");
-    it.migrate("CREATE TABLE copy (number INTEGER PRIMARY KEY, patient); INSERT INTO copy SELECT * FROM bed");
-    it.sync();
-    let has_lost = outcome(&it.ben, late) != "applied";
-    assert!(
-        has_lost || it.read("SELECT patient FROM copy") == "Rose",
-        "the copy lacks it"
-    );
 }
 
 // Known issue K18.
@@ -47,22 +31,6 @@ fn a_rowid_that_an_app_reads_and_binds_names_the_same_row_everywhere() {
     let stored = it.read("SELECT number FROM bed WHERE patient = 'starred'");
     let found = it.read(&format!("SELECT drug FROM drip WHERE rowid = {stored}"));
     assert_eq!(found, "warfarin", "it names another row");
-}
-
-// Known issue L19.
-#[test]
-#[should_panic(expected = "a row is set aside")]
-fn a_new_unique_index_takes_no_row_out_of_a_circles_table_unless_it_may_destroy() {
-    let mut it = ward();
-    _ = it
-        .ada
-        .migrate("CREATE UNIQUE INDEX one_chart ON chart (circle, bed)");
-    it.sync();
-    assert_eq!(
-        it.read("SELECT count(*) FROM chart"),
-        "2",
-        "a row is set aside"
-    );
 }
 
 // Known issue L20.

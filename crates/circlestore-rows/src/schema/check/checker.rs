@@ -171,8 +171,24 @@ impl SchemaChecker {
         triggers.into_iter().map(|it| it.name).collect()
     }
 
+    /// Looks at what the first `texts` of a schema's history declare, and at SQLite's copy of that.
+    pub(in crate::schema) fn with_definitions<T>(
+        &mut self,
+        schema: &Schema,
+        texts: usize,
+        look: impl FnOnce(&DeclaredSchema, &crate::schema::scratch::Scratch) -> T,
+    ) -> T {
+        let progress = self.take_progress_through(schema, texts);
+        let reader = &self.0.insert(progress).reader;
+        look(&reader.draft, &reader.scratch)
+    }
+
     fn take_progress(&mut self, schema: &Schema) -> Box<CheckedHistory> {
-        let history = &schema.history;
+        self.take_progress_through(schema, schema.history.len())
+    }
+
+    fn take_progress_through(&mut self, schema: &Schema, texts: usize) -> Box<CheckedHistory> {
+        let history = &schema.history[..texts];
         let afresh = || CheckedHistory {
             history: Vec::new(),
             reader: StatementReader::new(),

@@ -19,7 +19,7 @@ mod earlier_copies;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;
-
+mod new_constraints;
 pub(super) mod places;
 pub(super) mod price;
 pub(super) mod renames;
@@ -34,7 +34,11 @@ mod spelling;
 mod succession;
 
 /// Whether a migration has these words in a comment. `source` is that of its text.
-fn has_comment(ddl: &str, source: &super::parse::source::SchemaSource, words: &str) -> bool {
+pub(super) fn has_comment(
+    ddl: &str,
+    source: &super::parse::source::SchemaSource,
+    words: &str,
+) -> bool {
     // The source has its comments blanked.
     let is_blank = |at| source.whole().source.as_bytes().get(at) == Some(&b' ');
     ddl.match_indices(words).any(|(at, _)| is_blank(at))

@@ -30,8 +30,8 @@ pub(in crate::schema) fn plans(draft: &DeclaredSchema) -> Vec<SearchPlan> {
 }
 
 pub(in crate::schema) fn plan(draft: &DeclaredSchema, search: &DeclaredSearch) -> SearchPlan {
-    let from_triggers = from_triggers(draft, search).into_iter();
-    let mut feeds: Vec<_> = from_triggers.map(|(_, feed)| feed).collect();
+    let (triggers, mut feeds): (Vec<_>, Vec<_>) = from_triggers(draft, search).into_iter().unzip();
+    let on_update = triggers.into_iter().find(|it| it.event != TK_INSERT);
     let own_rows = (feeds.is_empty() && search.content().is_none()).then(|| search.own_rows());
     if feeds.is_empty() {
         feeds.push(match search.content() {
@@ -59,6 +59,7 @@ pub(in crate::schema) fn plan(draft: &DeclaredSchema, search: &DeclaredSearch) -
         }),
         columns: search.column_names(),
         own_rows,
+        only_on_update: on_update.map(|it| (it.name.clone(), it.target.clone())),
     }
 }
 
@@ -194,6 +195,7 @@ fn best_and_further<'d>(
         for (index, &statement) in body.iter().enumerate().filter(|it| is_on_the_index(it.1)) {
             let table = &draft.tables[table].table;
             let surroundings = Surroundings {
+                is_on_insert: trigger.event == TK_INSERT,
                 is_after_insert: trigger.event == TK_INSERT
                     && source.whole().find(TK_AFTER).is_some(),
                 condition,
@@ -335,7 +337,7 @@ fn follow_trigger(
     surroundings: Surroundings,
     on_taken: OnTaken,
 ) {
-    let conditions = surroundings.requirements();
+    let conditions = Vec::from_iter(surroundings.requirements().map(|it| it.0));
     let is_followed = |it: &Statement| {
         tables_in(draft, *it)
             .iter()
@@ -418,14 +420,8 @@ fn as_triggered(
         let text = with_rows_number(text);
         with_new_replaced(SchemaSource::new(&text).whole(), &mut stand_in)
     };
-    let (rows, condition) = (over_the_row(rows), surroundings.whole_condition());
-    let may_hold = condition.sql(true, &mut over_the_row);
-    let mut replaces = u8::from(on_taken == OnTaken::Replace).to_string();
-    // As an argument, this fails only for a row that would have an entry.
-    if condition.depends_on_the_past() {
-        let holds = condition.sql(false, &mut over_the_row);
-        replaces = format!("CASE WHEN {holds} THEN {replaces} ELSE {FAILURE} END");
-    }
+    let (rows, may_hold) = (over_the_row(rows), surroundings.condition_sql(over_the_row));
+    let replaces = u8::from(on_taken == OnTaken::Replace);
     let columns = Vec::from_iter((0..feed.columns.len()).map(|it| format!("c{it}"))).join(", ");
     let rowid = feed
         .rowid_place()

@@ -11,7 +11,6 @@
 //! - `surroundings` reads what else in a trigger decides its entry.
 //! - `writes` replaces the statements by which the app and its triggers would write to an index.
 
-mod condition;
 pub(super) mod declaration;
 pub(super) mod feeds;
 mod own_row;
@@ -39,6 +38,10 @@ pub(crate) struct SearchPlan {
     pub(super) columns: Vec<String>,
     /// The synced table that takes the app's writes, if nothing else feeds the index.
     pub(super) own_rows: Option<String>,
+    /// An UPDATE trigger, and its table, whose entries no INSERT trigger gives. A row does not show whether it has ever
+    /// been updated, so such an index cannot be searched. A schema stores this after all the rest.
+    #[serde(skip)]
+    pub(crate) only_on_update: Option<(String, String)>,
 }
 
 /// The synced columns that are an index's text, one for each of its own and under the same names. It

@@ -5,12 +5,12 @@
 
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::condition::{Condition, Wanted, reads, tests_only_for_change};
 use crate::schema::parse::statement::Statement;
 
 /// The part of a trigger that comes before one of its statements.
 #[derive(Clone, Copy)]
 pub(super) struct Surroundings<'a> {
+    pub(super) is_on_insert: bool,
     pub(super) is_after_insert: bool,
     pub(super) condition: Option<Statement<'a>>,
     pub(super) earlier: &'a [Statement<'a>],
@@ -41,25 +41,22 @@ pub(super) fn calls(text: Statement, function: &str) -> impl Iterator<Item = usi
 }
 
 impl<'a> Surroundings<'a> {
-    /// The trigger's `WHEN` is true, and it has not ended early.
-    pub(super) fn whole_condition(&self) -> Condition<'a> {
-        let wanted = |value, or_null| Wanted { value, or_null };
-        let when = (self.condition).map(|it| Condition::of(it, wanted(true, false)));
+    /// The trigger's `WHEN` is true, and it has not ended early. Each expression comes with the test that it must pass.
+    pub(super) fn requirements(&self) -> impl Iterator<Item = (Statement<'a>, &'static str)> {
         let exits = self.earlier.iter().filter(|it| ignores(**it));
-        let exits = exits.filter_map(|it| Some(Condition::of(exit_of(*it)?, wanted(false, true))));
-        Condition::All(when.into_iter().chain(exits).collect())
+        let exits = exits.filter_map(|it| Some((exit_of(*it)?, "IS NOT true")));
+        (self.condition.map(|it| (it, "IS true")).into_iter()).chain(exits)
+    }
+
+    /// All of them as SQL, with each expression as `spell` gives it.
+    pub(super) fn condition_sql(&self, mut spell: impl FnMut(Statement) -> String) -> String {
+        let terms = (self.requirements()).map(|(it, test)| format!(" AND ({}) {test}", spell(it)));
+        format!("1{}", String::from_iter(terms))
     }
 
     /// Whether some rows may have no entry.
     pub(super) fn is_conditional(&self) -> bool {
-        !(self.whole_condition().terms().into_iter()).all(tests_only_for_change)
-    }
-
-    /// The terms that a device evaluates.
-    pub(super) fn requirements(&self) -> Vec<Statement<'a>> {
-        let mut terms = self.whole_condition().terms();
-        terms.retain(|it| !reads(*it, "old"));
-        terms
+        self.requirements().next().is_some()
     }
 
     /// Whether `last_insert_rowid()` is still that of the trigger's row.
@@ -75,7 +72,8 @@ impl<'a> Surroundings<'a> {
                 .chain([&rows])
                 .any(|it| calls(*it, function).next().is_some())
         };
-        !uses("changes")
+        self.is_on_insert
+            && !uses("changes")
             && !uses("total_changes")
             && (self.has_its_rows_number() || !uses("last_insert_rowid"))
             && self

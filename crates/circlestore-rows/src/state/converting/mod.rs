@@ -81,6 +81,8 @@ struct OtherStatements {
     has_deleted: bool,
     /// Whether they have copied its values to another table, which is still there.
     has_copied_out: bool,
+    /// The columns whose values they have taken there, or to other columns of their own table.
+    copied: BTreeSet<ColumnId>,
     /// Whether a key may now find another row, or only the original of a copy that apps use in its place.
     has_replaced_rows: bool,
 }
@@ -162,6 +164,23 @@ impl Missed<'_> {
         self.others.has_copied_out && self.others.has_deleted
     }
 
+    /// Whether a migration has copied what this change alters, by a statement that is not run again.
+    pub(crate) fn has_copied_without(&self, change: &RowChange) -> bool {
+        let OtherStatements {
+            copied,
+            has_copied_out,
+            ..
+        } = &self.others;
+        match change {
+            RowChange::Update { values, .. } => values.iter().any(|it| copied.contains(&it.0)),
+            RowChange::Insert { values, .. } => {
+                let mut values = self.table.sent_columns(self.until).zip(values);
+                *has_copied_out || values.any(|(id, it)| copied.contains(&id) && !it.is_null())
+            }
+            RowChange::Delete { .. } => *has_copied_out,
+        }
+    }
+
     /// Whether a migration has made other values out of this column's.
     pub(crate) fn has_drawn_on(&self, id: ColumnId) -> bool {
         let mut copy = self.copy.iter().map(|(_, step)| step.conversion);
@@ -231,12 +250,20 @@ impl Missed<'_> {
                 SideEffectKind::Steered(columns) => {
                     others.steering.extend(columns.iter().map(touched))
                 }
-                SideEffectKind::Carried { into, .. } => {
+                SideEffectKind::Carried { columns, into } => {
                     let remains = |&it: &TableId| {
                         it != self.table.id
                             && !self.catalog.schema()[it].past.is_dropped_at(self.until)
                     };
-                    others.has_copied_out |= into.iter().any(remains);
+                    let is_elsewhere = into.iter().any(remains);
+                    others.has_copied_out |= is_elsewhere;
+                    // A statement on the table itself also reads its key, only to find the row.
+                    let has_a_new_column = (self.table.columns.iter())
+                        .any(|it| then < it.since && it.since <= position);
+                    let is_beside = has_a_new_column && into.contains(&self.table.id);
+                    let is_copied =
+                        |id: &&ColumnId| is_elsewhere || is_beside && !self.table.is_key(**id);
+                    others.copied.extend(columns.iter().filter(is_copied));
                 }
                 SideEffectKind::Copied { .. } | SideEffectKind::Seeded => {}
             }

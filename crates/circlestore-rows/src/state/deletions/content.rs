@@ -30,7 +30,8 @@ pub(crate) enum Kind {
     Update,
     /// The key of a row that was [already set aside](super::missed) when it was deleted.
     Missed,
-    /// In a circle, a deleted store row that was [too large](crate::state::deleted_parents) for its conflicts.
+    /// A store row that circles' [conflicts may need](crate::state::deleted_parents), and no undo brings back. In the store, a
+    /// migration has deleted it. In a circle it was too large for conflicts from before format 9.
     Parent,
     /// A deleted row that was too large to keep.
     TooLong,

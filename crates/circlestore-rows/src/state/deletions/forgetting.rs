@@ -19,7 +19,10 @@ use rusqlite::Connection;
 use super::{ALL, Filing, Kind, OF_CIRCLES, OF_THE_STORE, Record, audience_at, table_for};
 use crate::{
     Result, RowChange, Value,
-    state::{conflicts::Origin, position_at, sql, tables::Tables},
+    schema::LATEST,
+    state::{
+        conflicts::Origin, position_at, reference_history::ReferenceHistory, sql, tables::Tables,
+    },
 };
 
 /// Until a relay has said how long it keeps a write.
@@ -73,6 +76,66 @@ impl Tables<'_> {
         marks.next().transpose()
     }
 
+    /// The ordinals of a write's records that a `Forget` at `now` would renew. `missed` is worked out once for all writes.
+    fn lasting_records(
+        &self,
+        audience: Audience,
+        (position, now): (Position, Position),
+        missed: &mut Option<BTreeMap<(Position, u32), usize>>,
+    ) -> Result<BTreeSet<u32>> {
+        let tables = *self;
+        let mut lasting = BTreeSet::new();
+        let may_last = "(change = 'basis' OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
+        for record in tables.unused_records(audience, position, may_last) {
+            let record = record?;
+            let lasts = match record.kind {
+                Kind::Update => tables.is_still_nulled(&record, now)?,
+                Kind::Parent | Kind::Basis => tables.has_conflicts_at(audience, position)?,
+                _ => match missed {
+                    Some(known) => known,
+                    None => missed.insert(tables.missed_that_matter(audience, now)?),
+                }
+                .contains_key(&(position, record.ordinal)),
+            };
+            lasting.extend(lasts.then_some(record.ordinal));
+        }
+        Ok(lasting)
+    }
+
+    /// Whether a `Forget` of this position would do more than renew records. One that would not is not worth an entry,
+    /// and would be due again after every retention.
+    pub(crate) fn has_records_to_forget(
+        &self,
+        audience: Audience,
+        through: Position,
+    ) -> Result<bool> {
+        let mut missed = None;
+        for position in self.writes_kept_from(audience, through)? {
+            let lasting = self.lasting_records(audience, (position, LATEST), &mut missed)?;
+            if lasting.is_empty() {
+                return Ok(true);
+            }
+            for record in self.records_at(audience, position, "change NOT IN ('spent', 'expired')")
+            {
+                if !lasting.contains(&record?.ordinal) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// The last position at which the reference history tells of something that is older than the store's deleted rows.
+    pub(crate) fn last_forgotten_history(&self) -> Result<Position> {
+        let forgotten = self
+            .mark(Audience::Store)?
+            .map_or(Position::START, |it| it.kept_from);
+        Ok(ReferenceHistory(self.connection())
+            .link_at(forgotten)?
+            .position
+            .min(forgotten))
+    }
+
     /// Whether the record holds a reference to the store that is still NULL at `now`.
     fn is_still_nulled(&self, record: &Record, now: Position) -> Result<bool> {
         let Ok(Some(change @ RowChange::Update { values, .. })) = &record.reversal(*self, now)?
@@ -103,21 +166,7 @@ impl Filing<'_> {
         let (mut missed, mut has_changed_state) = (None, false);
         let mut forgotten = BTreeMap::new();
         for position in tables.writes_kept_from(audience, through)? {
-            let mut lasting = BTreeSet::new();
-            let may_last = "(change = 'basis' OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
-            for record in tables.unused_records(audience, position, may_last) {
-                let record = record?;
-                let lasts = match record.kind {
-                    Kind::Update => tables.is_still_nulled(&record, now)?,
-                    Kind::Parent | Kind::Basis => tables.has_conflicts_at(audience, position)?,
-                    _ => match &mut missed {
-                        Some(known) => known,
-                        None => missed.insert(tables.missed_that_matter(audience, now)?),
-                    }
-                    .contains_key(&(position, record.ordinal)),
-                };
-                lasting.extend(lasts.then_some(record.ordinal));
-            }
+            let lasting = tables.lasting_records(audience, (position, now), &mut missed)?;
             for record in tables.records(audience, position, &ALL) {
                 let record = record?;
                 has_changed_state |= record.is_state;

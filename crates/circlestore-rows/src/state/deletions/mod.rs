@@ -334,10 +334,24 @@ impl<'a> Tables<'a> {
         position: Position,
         condition: &str,
     ) -> Records<'a> {
+        self.records_at(
+            audience,
+            position,
+            &format!("NOT is_undoing AND {condition}"),
+        )
+    }
+
+    /// Those at a position that meet an SQL condition.
+    pub(crate) fn records_at(
+        &self,
+        audience: Audience,
+        position: Position,
+        condition: &str,
+    ) -> Records<'a> {
         Records {
             next: (sql(position), 0),
             last: (sql(position), u32::MAX.into()),
-            ..self.records_where(audience, &format!("NOT is_undoing AND {condition}"))
+            ..self.records_where(audience, condition)
         }
     }
 

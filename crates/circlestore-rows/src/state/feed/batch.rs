@@ -32,6 +32,8 @@ pub struct FeedBatch {
     pub tables: Vec<Arc<FeedTable>>,
     /// To be applied in order.
     pub changes: Vec<FeedChange>,
+    /// Whether a later migration's drop has erased some of its changes, or all.
+    pub has_erased_changes: bool,
 }
 
 /// What a batch is.

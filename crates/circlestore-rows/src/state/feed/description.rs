@@ -128,13 +128,14 @@ impl Description {
 
     /// Writes a body again, for a description that [`Self::kept_by`] has made.
     pub fn narrow(&self, body: &[u8], kept: &Self, values: &KeptValues) -> Result<Vec<u8>> {
-        let mut narrowed = Vec::new();
+        let (mut narrowed, mut has_erased) = (Vec::new(), has_erased_changes(body));
         for (place, before, after) in self.changes_in(body)? {
             let table = &self.0[place];
             let Some(place) = kept
                 .place_of(table)
                 .filter(|_| !values.keyless.contains(&table.id))
             else {
+                has_erased = true;
                 continue;
             };
             let [before, after] = [&before, &after].map(|row| {
@@ -142,13 +143,17 @@ impl Description {
                 let values = values.filter(|(_, column)| kept.0[place].has(column));
                 Some(values.map(|(value, _)| value).collect())
             });
+            has_erased |= before == after;
             add(&mut narrowed, place, before, after);
         }
-        Ok(narrowed)
+        Ok(match has_erased {
+            true => [&ERASED, &narrowed[..]].concat(),
+            false => narrowed,
+        })
     }
 
-    pub fn changes_in(&self, mut body: &[u8]) -> Result<Vec<StoredChange>> {
-        let mut changes = Vec::new();
+    pub fn changes_in(&self, body: &[u8]) -> Result<Vec<StoredChange>> {
+        let (mut body, mut changes) = (body.strip_prefix(&ERASED).unwrap_or(body), Vec::new());
         while !body.is_empty() {
             let change: StoredChange;
             (change, body) = postcard::take_from_bytes(body).or(Err(DAMAGED))?;
@@ -170,6 +175,13 @@ impl FeedTable {
     fn has(&self, column: &FeedColumn) -> bool {
         self.columns.iter().any(|it| it.id == column.id)
     }
+}
+
+/// Starts a body from which a drop has taken whole changes. It is a change with no row before or after, which [`add`] never writes.
+const ERASED: [u8; 3] = [0; 3];
+
+pub(super) fn has_erased_changes(body: &[u8]) -> bool {
+    body.starts_with(&ERASED)
 }
 
 fn add(body: &mut Vec<u8>, place: usize, before: Option<Vec<&Value>>, after: Option<Vec<&Value>>) {

@@ -7,7 +7,7 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     DAMAGED, FeedBatch, FeedChange, FeedCursor, FeedKind, FeedPage,
     consumer::{Consumer, Head},
-    description::{Description, KeptValues},
+    description::{Description, KeptValues, has_erased_changes},
     unpack,
 };
 use crate::{Result, state::tables::Tables};
@@ -173,7 +173,7 @@ impl<'a> Feed<'a> {
             let (audience, body): (Option<String>, Option<Vec<u8>>) =
                 (record.get(2)?, record.get(3)?);
             let is_a_write = head.kind.write().is_some();
-            // A purge or a drop may have erased all that it held.
+            // A purge may have erased all that it held.
             let Some(body) = body.filter(|it| !(it.is_empty() && is_a_write)) else {
                 continue;
             };
@@ -197,6 +197,7 @@ impl<'a> Feed<'a> {
                 position: head.position,
                 tables: Vec::new(),
                 changes: Vec::new(),
+                has_erased_changes: false,
             });
             batch.cursor = cursor;
             if !body.is_empty() {
@@ -225,6 +226,7 @@ fn add_body(
         return Ok(());
     };
     let audience = audience.parse().or(Err(DAMAGED))?;
+    batch.has_erased_changes |= has_erased_changes(body);
     for (place, before, after) in description.changes_in(body)? {
         batch.changes.push(FeedChange {
             audience,

@@ -123,6 +123,11 @@ pub(super) fn read(
         // Which records last depends on the confirmed rows and conflicts.
         batch.take_writes_off()?;
         (batch.database.rows_mut()).forget_deletions(audience, position, through)?;
+        // A quiet circle's checkpoint falls due by this, and not by any write of its own.
+        if audience == Audience::Store {
+            let circles = batch.sync_state.held.keys().map(|it| Audience::Circle(*it));
+            batch.session.publisher.consider(circles);
+        }
     }
     Ok(())
 }

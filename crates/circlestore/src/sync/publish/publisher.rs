@@ -7,8 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, AudienceKey, Chain, Chunk, Hash, Manifest, OfferTerms, Position, Role, Rosters,
-    SealPurpose, WriteKind, codec::encode, limits::IN_FLIGHT_UPLOADS, message::ToRelay,
+    Audience, AudienceKey, Chain, Chunk, Epoch, Hash, Manifest, OfferTerms, Position, Role,
+    Rosters, SealPurpose, WriteKind, codec::encode, limits::IN_FLIGHT_UPLOADS, message::ToRelay,
 };
 use circlestore_rows::Export;
 
@@ -354,9 +354,18 @@ impl Publisher {
                         .would_put_off_seconding(&rules, user, now)
                     && has_other_writer()
             };
-            Ok(due
-                .filter(|it| !is_left_to_others(it))
-                .map(|due| (due, false)))
+            let mut due = due.filter(|it| !is_left_to_others(it));
+            if due.is_none() && held.is_some() {
+                let first_epoch = rosters.epochs(audience).and_then(|it| it.get(Epoch(0)));
+                let began = first_epoch.map_or(Position::START, |it| it.span.from);
+                let span = (began, database.rows().last_forgotten_history()?);
+                let publisher = (user, || !has_other_writer());
+                due = (checkpoint_state
+                    .schedule
+                    .holds_history_back(&rules, span, publisher))
+                .then_some(Due::FULL_CHECKPOINT);
+            }
+            Ok(due.map(|due| (due, false)))
         })
     }
 

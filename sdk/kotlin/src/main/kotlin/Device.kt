@@ -103,8 +103,10 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /**
      * Queues a change to the schema, and returns its outbox id. Only an admin may.
      * Dropping a table that can hold circles' rows, or a column of one, fails with `WouldDestroy` without `destroy`.
+     * So does a constraint that such rows could break, without that or `setAside`.
      */
-    suspend fun migrate(ddl: String, destroy: Boolean = false): String = dispatched { core.migrate(ddl, destroy) }
+    suspend fun migrate(ddl: String, destroy: Boolean = false, setAside: Boolean = false): String =
+        dispatched { core.migrate(ddl, destroy, setAside) }
 
     /** Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none. */
     suspend fun declareLocal(ddl: String) = dispatched { core.declareLocal(ddl) }
