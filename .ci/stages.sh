@@ -4,6 +4,8 @@
 # other groups to end. Those only share out the machine. What a stage *needs* must have passed, and is run with it when it is chosen.
 
 cores=$(nproc)
+# A small machine would otherwise run a stage of every group at once.
+most_stages=$((cores < 16 ? (cores + 2) / 3 : cores - 8))
 logs=$(mktemp -d)
 declare -gA running=() needs=() commands=() group_of=() ended=()
 declare -gA width=() niceness=() earlier_groups=() running_in=() unfinished_in=()
@@ -89,8 +91,7 @@ end() {
 
 has_room() {
   local group=$1 earlier
-  # A small machine would otherwise run a stage of every group at once.
-  ((${#running[@]} < (cores + 1) / 2 + cores / 8 && running_in[$group] < width[$group])) || return
+  ((${#running[@]} < most_stages && running_in[$group] < width[$group])) || return
   for earlier in ${earlier_groups[$group]}; do ((unfinished_in[$earlier] == 0)) || return; done
 }
 
