@@ -45,7 +45,7 @@ class Audience:
         self.name, self.rows, self.losses = name, {}, []
         self.records: list[bytes] = []
 
-    def fold(self, position, changes, origin: tuple[bytes, bytes] | None = None):
+    def fold(self, position, changes, origin: tuple[bytes, bytes] | None = None, format: int = 7):
         """From format 7, `origin` has the write and its user, under which its deleted rows are filed."""
         rows = dict(self.rows)
         for kind, change in changes:
@@ -62,12 +62,30 @@ class Audience:
                 updated = dict(change["values"])
                 first = int(self.name != "store")
                 rows[key] = [updated.get(column, value) for column, value in enumerate(rows[key], first)]
-        for ordinal, key in enumerate(sorted(self.rows.keys() - rows.keys()) if origin else ()):
+        gone = sorted(self.rows.keys() - rows.keys()) if origin else []
+        filed = []
+        for key in gone:
             deleted = (key[0], list(enumerate(self.rows[key], int(self.name != "store"))), [], None, position)
             content = encode("(TableId, [(ColumnId, Value)], [(ColumnId, Value)], (bool, bool)?, Position)", deleted)
-            record = (position, ordinal, *origin, position, TABLES[key[0]], "delete", ("Blob", content))
+            filed.append((TABLES[key[0]], "delete", content))
+        if format >= 8:
+            filed += sorted(("", "vacated", self.vacated(position, key[0], self.rows[key])) for key in gone)
+        for ordinal, (table, kind, content) in enumerate(filed):
+            record = (position, ordinal, *origin, position, table, kind, ("Blob", content))
             self.records.append(b"d" + encode("(Position, uint, WriteId, UserId, Position, text, text, Value)", record))
         self.rows = rows
+
+    def vacated(self, position: int, table: int, values: list[tuple[str, object]]) -> bytes:
+        """The record of a deleted row's key. That is text, has the binary collation, and has never passed to another row."""
+        audience = [] if self.name == "store" else [("Text", self.name)]
+        columns = list(enumerate([*audience, *values]))
+        key, others = columns[: len(audience) + 1], columns[len(audience) + 1 :]
+        start = encode("TableId", table)
+        pairs = b"".join(encode("(ColumnId, Value)", it) for it in key)
+        trace = b"".join(encode("(ColumnId, uint, Value)", (column, 0, value)) for column, value in key)
+        trace += b"".join(encode("(ColumnId, Value)", it) for it in others if it[1][0] != "Null")
+        hashes = blake3(start + pairs).digest(8), blake3(start + trace).digest(8)
+        return struct.pack(">8sQQ8s16xHH", hashes[0], position, 0, hashes[1], table, key[-1][0])
 
     def digest_of_circle(self):
         assert not self.losses

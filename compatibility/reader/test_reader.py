@@ -165,7 +165,8 @@ class RecordedSessions(unittest.TestCase):
             holds, body = read_body(log.open_part(entry, part), audience == STORE, write_of(entry)["format"])
             if holds == "Changes":
                 origin = entry["stamp"]["id"], log.users[entry["author"]]
-                audiences[audience].fold(position, body["changes"], origin if write_of(entry)["format"] >= 7 else None)
+                format = write_of(entry)["format"]
+                audiences[audience].fold(position, body["changes"], origin if format >= 7 else None, format)
             elif holds == "Migration":
                 form, terms = body["terms"]
                 if form == "Chained":
