@@ -68,3 +68,39 @@ It took 1,404 s from a fresh clone, and the seeds and the fault trials passed. T
 and `useSyncStatus` when the hooks are bundled apart from the device. An error of types in that hook was mended while the run was building.
 
 Of the 37 outside cases, 35 hold on that build: all about losses, links and hosting. The two about iOS still fail. A deep folder polls, and a suspended app keeps its locks.
+
+## One build, at 064a63d9
+
+It had grown to 39 minutes from a fresh clone, for 461 minutes of processor time, and the aim is 18. The processor time alone fills 32 cores for 14 minutes, so both it and the order had to change.
+
+The machine was shared, with a load of 60 to 200, so these figures are processor time, from one run each. `perf stat` counted the clusters' nodes, which a stage does not wait for.
+
+| change | before | after | what it gains by itself |
+| --- | --- | --- | --- |
+| One build, `checked`, for the Rust suites, the SDKs and the trials | the tests' build, 64 minutes, and a release build: 27 for the command line and the lab, and more for four libraries | 59 minutes for the workspace. Its dependencies were not timed. | the release build, which had ended at 920 s |
+| The browser's three largest crates in 16 codegen units | the fold's crate took 289 s on one core, and linking 215 s more | 243 s on many cores, then 210 s on one | by estimate, 4 minutes of the longest chain. The download grows from 2.636 to 2.656 MB. |
+| Computing tests beside those with servers | 73 minutes before the servers could start | the same, in the time that they leave | the wait for the simulation, which took 613 s |
+| The stock servers' scripts three at once, beside the others | 296 s after the trials | 6 minutes of processor time, in no phase of their own | 296 s |
+| The cluster suite in two halves | 495 s, four clusters at a time | 265 s for a half, on the busy machine | about 230 s of the longest test |
+| Python's own tests beside SQLAlchemy's | 403 s | 212 s and 237 s, on the busy machine | about 170 s, once the cluster suite is split |
+| `wasm-bindgen` is installed beside the browser's build, not before it | 3 minutes of processor time first | | that wait, on a new machine |
+
+Where the processor time goes now, in minutes: the Rust build, about 70; the thousand seeds, 52; the other computing suites, 20; the cluster suite, 45; the other suites with clusters, 24; the browser's build, 22;
+the TypeScript SDK, the app and React Native, 26; the other Rust suites with servers, over 20; the fleet's mutants, 13. Four trials took 9, and there are some sixty.
+
+**The profile.** It keeps assertions and overflow checks, which the Rust suites had and the SDKs and trials did not. The trial `overload` passed with it, and its largest relay had 147 MB of the 256 allowed.
+`curve25519-dalek` alone is built without them, as a precaution that was not measured.
+
+**What was not done, and why.**
+
+- *A browser module only for tests, without link-time optimisation.* It would save 200 s on one core, but that chain now ends at about the same time as the Rust build. And the test of the download's size needs the module that users get.
+- *The fold's mutants behind a feature.* It would save 12 minutes of processor time, or 22 s of 32 cores. But the program that every suite uses would then hold a switch that discards writes.
+- *Fixed sets of cores.* A set is idle while its tests wait, and a test program chooses its number of clusters by the cores that it sees. Priorities do the same job, now that the tests with servers start only after the wide builds.
+  `catch_up` has deadlines, so it moved from the computing tests to those with servers.
+- *Anything beside the trials.* They take 288 s, and their conditions are unchanged.
+
+**Wrong guesses.** I expected the fold's suite to be a large part, since it had taken 454 s. It uses 5 minutes of processor time, and ends with a few long tests. So it starts first, and the seeds give way to it.
+A seed takes 3 s, where the manual said 1.1. Its profile is flat: the largest function has 4%, and the C library 17%.
+
+**Each crate alone.** `cargo test -p circlestore` did not compile, since only the Python crate turned on `parking_lot/send_guard`. The other sixteen compiled. Checking all takes some 20 minutes of processor time,
+since each set of features checks the dependencies again. So `./run test` checks the library, in 4, and `./run test packaging` checks all.
