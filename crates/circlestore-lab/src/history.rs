@@ -90,6 +90,12 @@ impl History {
         self.new_rows.extend(other.new_rows);
     }
 
+    /// Absent for the founder, and for any other device that took no part in the run.
+    pub fn device(&self, number: u32) -> Option<&Device> {
+        let found = self.devices.binary_search_by_key(&number, |it| it.number);
+        found.ok().map(|index| &self.devices[index])
+    }
+
     /// Which second of the load a time is in.
     pub fn second(&self, at: Micros) -> u64 {
         at.saturating_sub(self.began) / 1_000_000

@@ -3,11 +3,42 @@
 use std::time::Duration;
 
 use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(from = "Counts", into = "Counts")]
 pub struct Latency {
     micros: Histogram<u64>,
     missing: u64,
+}
+
+/// How often each wait occurred, as processes and files pass it on.
+#[derive(Serialize, Deserialize)]
+struct Counts {
+    micros: Vec<(u64, u64)>,
+    missing: u64,
+}
+
+impl From<Latency> for Counts {
+    fn from(Latency { micros, missing }: Latency) -> Self {
+        let counts = micros.iter_recorded();
+        let micros = counts.map(|it| (it.value_iterated_to(), it.count_at_value()));
+        Self {
+            micros: micros.collect(),
+            missing,
+        }
+    }
+}
+
+impl From<Counts> for Latency {
+    fn from(counts: Counts) -> Self {
+        let mut latency = Self::default();
+        for (micros, count) in counts.micros {
+            latency.record_micros(micros, count);
+        }
+        latency.record_missing(counts.missing);
+        latency
+    }
 }
 
 impl Default for Latency {

@@ -3,7 +3,7 @@
 //! - [`mod@bench`] times the main job on a few devices, beside plain SQLite.
 //! - [`fleet`] runs thousands of devices and records a [`history`], which [`check`] tests against
 //!   the five promises and [`report`] turns into figures.
-//! - [`stores`] runs thousands of stores of uneven size on the same relays.
+//! - [`stores`] runs thousands of such fleets, each with a store of its own, on the same relays.
 //! - [`phone`] measures what one phone pays to be current, over a mobile link.
 //! - [`model`] works out with plain SQLite which rows and verdicts that history must lead to.
 //! - [`data`] draws the rows and writes of a [`workload`] file from its seed.
@@ -42,8 +42,15 @@ enum Command {
     Bench(bench::Arguments),
     /// Runs a fleet of devices under a workload, and checks the five promises
     Run(fleet::Arguments),
-    /// Runs many stores of uneven size on the same relays, and checks every answer
+    /// Runs a fleet in each of many stores of uneven size, and checks the five promises in each
     Stores(stores::Arguments),
+    /// Some of those stores
+    #[command(hide = true)]
+    StoresProcess(stores::process::Arguments),
+    /// Measures the servers on this machine while other machines run `stores`
+    Meter(stores::meter::Arguments),
+    /// Makes one report from the files that `stores` and `meter` wrote on several machines
+    Merge(stores::report::Arguments),
     /// Measures what a phone pays to be current, over a mobile link
     Phone(phone::Arguments),
     /// The app on that phone
@@ -90,7 +97,10 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Bench(arguments) => bench::run(&arguments)?,
         Command::Control(arguments) => return control::run(&arguments),
         Command::Run(arguments) => return fleet::run(arguments),
-        Command::Stores(arguments) => return stores::run(&arguments),
+        Command::Stores(arguments) => return stores::run(arguments),
+        Command::StoresProcess(arguments) => return stores::process::run(arguments),
+        Command::Meter(arguments) => stores::meter::run(&arguments)?,
+        Command::Merge(arguments) => return stores::report::merge(&arguments),
         Command::Relay(arguments) => relay_process::serve(*arguments)?,
         Command::Phone(arguments) => phone::run(&arguments)?,
         Command::PhoneApp { order } => phone::app::run(&order)?,

@@ -59,6 +59,16 @@ pub fn cpu_seconds_with_ended_children(pid: u32) -> Result<f64> {
     sum_of_times(pid, 4)
 }
 
+/// A process and all its living descendants.
+pub fn family(pid: u32) -> Vec<u32> {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task"));
+    let children: String = (threads.into_iter().flatten().flatten())
+        .filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok())
+        .collect();
+    let children = children.split_whitespace().filter_map(|it| it.parse().ok());
+    children.flat_map(family).chain([pid]).collect()
+}
+
 fn sum_of_times(pid: u32, fields: usize) -> Result<f64> {
     const TICKS_A_SECOND: f64 = 100.0;
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;

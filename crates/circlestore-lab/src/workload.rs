@@ -79,7 +79,7 @@ fn read(path: &Path, depth: usize) -> Result<Table> {
 }
 
 /// Tables merge key by key. Anything else, arrays included, is replaced. So is a column's source.
-fn lay_over(below: &mut Table, above: Table) {
+pub fn lay_over(below: &mut Table, above: Table) {
     for (key, value) in above {
         match (below.get_mut(&key), value) {
             (Some(Value::Table(below)), Value::Table(above)) if key == "columns" => {

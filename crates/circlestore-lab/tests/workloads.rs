@@ -69,14 +69,120 @@ fn the_smoke_workload_keeps_every_promise_across_two_processes() {
     assert!(report["happened"]["epochs_opened"].as_u64().unwrap() > 1);
 }
 
-#[test]
-fn many_stores_get_every_write_although_their_relay_is_killed() {
-    let (succeeded, report) = lab("stores", "stores.toml", &["--size", "smoke"]);
-    assert!(succeeded, "{report}");
-    assert!(report["current"] == 40 && report["writes"] == 250);
-    for phase in ["steady", "burst", "relay_dies"] {
-        assert!(report["phases"][phase]["visible_ms"]["longest"].as_f64() > Some(0.0));
+/// Checks a report of `stores.toml` at its smoke size.
+fn assert_every_store_kept_its_promises(report: &Value) {
+    assert!(report["violations"] == 0, "{}", report["broken"]);
+    assert!(report["stores"] == 12, "{}", report["unchecked"]);
+    assert!(report["writes"]["saved_by_light"].as_u64() > Some(200));
+    assert!(report["writes"]["applied"].as_u64() > Some(0));
+    assert!(report["longest_wait_ms"]["max"].as_f64() > Some(0.0));
+    for wait in ["saved_ms", "visible_ms", "visible_in_circles_ms"] {
+        assert!(report[wait]["p99"].as_f64() > Some(0.0), "{wait}");
     }
+    assert!(report["generators"]["thread_delay_ms"]["count"].as_u64() > Some(500));
+}
+
+#[test]
+fn many_stores_keep_every_promise_although_their_relay_is_killed_and_can_be_used_again() {
+    let kept = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let keep = format!("--keep={}", kept.path().display());
+    // The largest store needs two processes, and the others share a few.
+    let flags = ["--size=smoke", "--set=stores.files_a_process=70", &keep];
+    let devices = [(); 2].map(|()| {
+        let (succeeded, report) = lab("stores", "stores.toml", &flags);
+        assert_every_store_kept_its_promises(&report);
+        assert!(succeeded);
+        assert!(report["happened"]["epochs_opened"].as_u64() > Some(4));
+        assert!(report["happened"]["connections_lost"].as_u64() > Some(50));
+        for phase in ["steady", "relay_dies"] {
+            assert!(report["phases"][phase]["visible_ms"]["max"].as_f64() > Some(0.0));
+        }
+        for kind in ["relays", "generators"] {
+            assert!(report["cores"][kind].as_f64() > Some(0.0));
+        }
+        ["light", "full"].map(|kind| report["devices"][kind].as_u64().unwrap())
+    });
+    // The users whom the first run revoked take no part in the second.
+    assert!(devices[0] == [194, 6] && devices[1][0] <= 194 - 8);
+
+    let scratch = format!("--scratch={}", kept.path().display());
+    let other = ["stores", STORES, "--set=seed=2", &scratch];
+    let said = Running::start(&[&other[..], &flags].concat()).failure();
+    assert!(said.contains("it was founded with another seed"), "{said}");
+}
+
+#[test]
+fn shards_that_share_only_a_start_time_leave_files_that_merge_into_one_report() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let path = |name: &str| folder.path().join(name).display().to_string();
+    let mut relay = Running::start(&["relay", "--listen=127.0.0.1:0", "--data", &path("relay")]);
+    let (url, pid) = (relay.first_line(), relay.0.id().to_string());
+    let coordinator = free_address().to_string();
+    let start_shards = |further: &str| {
+        ["0", "1", "2", "3"].map(|shard| {
+            let run = ["stores", STORES, "--size=smoke", "--set=events=[]", further];
+            let place = ["--relay", &url, "--shards=4", "--shard", shard];
+            let largest = ["--largest-on=2", "--coordinator", &coordinator];
+            let files = ["--keep", &path(shard), "--out", &path("")];
+            Running::start(&[&run[..], &place, &largest, &files].concat())
+        })
+    };
+    start_shards("--found-only")
+        .iter_mut()
+        .for_each(Running::succeed);
+
+    // This leaves a busy machine time to connect.
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let (start_at, metered) = (format!("--start-at={}", now + 60), path("meter.json"));
+    let meter = [
+        "meter",
+        &metered,
+        &start_at,
+        "--seconds=6",
+        "--relay-pid",
+        &pid,
+    ];
+    let mut meter = Running::start(&meter);
+    start_shards(&start_at)
+        .iter_mut()
+        .for_each(Running::succeed);
+    meter.succeed();
+
+    let files = [0, 1, 2, 3].map(|shard| path(&format!("shard-{shard}.json")));
+    let mut merge = vec!["merge", "--json", &metered];
+    merge.extend(files.iter().map(String::as_str));
+    let report: Value = serde_json::from_str(&Running::start(&merge).first_line()).unwrap();
+    assert_every_store_kept_its_promises(&report);
+    assert!(report["devices"]["light"] == 194 && report["shards"]["0"]["stores"] == 1);
+    assert!(report["shards"]["3"]["finished_seconds"].as_f64() > Some(0.0));
+    assert!(report["cores"]["relays"].as_f64() > Some(0.0));
+    merge.pop();
+    let said = Running::start(&merge).failure();
+    assert!(said.contains("there are 0 files of shard 3"), "{said}");
+}
+
+/// The relay is killed, and comes back with its disk as it was a few seconds earlier.
+#[test]
+fn a_relay_that_loses_saved_writes_fails_a_run_of_many_stores() {
+    let kept = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let folder = kept.path().display();
+    let copy = "kill -STOP $RELAY_PIDS; cp -r relay old; kill -CONT $RELAY_PIDS";
+    let restore = "kill -STOP $RELAY_PIDS; mv relay new; mv old relay";
+    let harm = format!("cd {folder}; {copy}; sleep 3; {restore}");
+    let events =
+        format!("--set=events = [{{ at = 1, run = '{harm}' }}, {{ at = 9, kill_relay = 0 }}]");
+    let flags = [
+        "--size=smoke",
+        "--set=load = { seconds = 9, settle_seconds = 2 }",
+        "--set=stores = { count = 3, with_full_devices = 0 }",
+        &format!("--keep={folder}"),
+        &events,
+    ];
+    let (succeeded, report) = lab("stores", "stores.toml", &flags);
+    assert!(!succeeded);
+    let lost = &report["broken"]["saved_reaches_all"];
+    assert!(lost["count"].as_u64() > Some(100), "{report}");
+    assert!(lost["examples"][0].as_str().unwrap().starts_with("store "));
 }
 
 #[test]
@@ -233,16 +339,23 @@ impl Running {
         lines.next().unwrap().unwrap()
     }
 
+    /// Whether it succeeded, and what it said.
+    fn ending(&mut self) -> (bool, String) {
+        let mut said = String::new();
+        let errors = self.0.stderr.as_mut().unwrap();
+        errors.read_to_string(&mut said).unwrap();
+        (self.0.wait().unwrap().success(), said)
+    }
+
+    fn succeed(&mut self) {
+        let (succeeded, said) = self.ending();
+        assert!(succeeded, "{said}");
+    }
+
     /// What it said before it failed.
     fn failure(&mut self) -> String {
-        let mut said = String::new();
-        self.0
-            .stderr
-            .as_mut()
-            .unwrap()
-            .read_to_string(&mut said)
-            .unwrap();
-        assert!(!self.0.wait().unwrap().success(), "{said}");
+        let (succeeded, said) = self.ending();
+        assert!(!succeeded, "{said}");
         said
     }
 }
@@ -255,15 +368,17 @@ impl Drop for Running {
 }
 
 const SMOKE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const STORES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/stores.toml");
+
+fn free_address() -> std::net::SocketAddr {
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    listener.local_addr().unwrap()
+}
 
 #[test]
 fn a_shard_that_dies_or_falls_silent_ends_the_run_with_an_error() {
     for signal in ["-KILL", "-STOP"] {
-        let free = std::net::TcpListener::bind("127.0.0.1:0")
-            .unwrap()
-            .local_addr()
-            .unwrap();
-        let coordinator = format!("--coordinator={free}");
+        let coordinator = format!("--coordinator={}", free_address());
         // Shard 0 prints a line before the load, and then waits for input that never comes.
         let mut first = Running::start(&["run", SMOKE, "--paced", "--shards=2", &coordinator]);
         let second = Running::start(&["run", "--shard=1", &coordinator]);

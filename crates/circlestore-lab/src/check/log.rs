@@ -67,10 +67,7 @@ impl<'a> Log<'a> {
     /// What an app made that is at this position, and its device.
     pub fn sent_at(&self, position: Position) -> Option<(&'a Device, &'a Sent)> {
         let name = self.at(position)?.name;
-        Some((
-            self.history.devices.get(name.device as usize)?,
-            self.sent.get(&name)?,
-        ))
+        Some((self.history.device(name.device)?, self.sent.get(&name)?))
     }
 
     /// The position of the last write that changes rows. A device that has read that far has the
@@ -97,7 +94,7 @@ impl<'a> Log<'a> {
 
     /// Whether the device is one of the fleet's, and not the founder.
     pub fn is_by_the_fleet(&self, logged: &Logged) -> bool {
-        (logged.name.device as usize) < self.history.devices.len()
+        self.history.device(logged.name.device).is_some()
     }
 
     /// The positions of an audience's writes after one position and up to another.

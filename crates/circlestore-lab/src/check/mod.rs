@@ -16,7 +16,7 @@ pub(crate) mod tests;
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use self::{access::Access, log::Log, reach::missed_in_circles};
 use crate::history::History;
@@ -24,7 +24,7 @@ use crate::history::History;
 const EXAMPLES: usize = 5;
 
 /// The promises, from the first to the fifth.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
     /// A saved write survives, and reaches every reader of its audience.
@@ -40,18 +40,28 @@ pub enum Promise {
 }
 
 /// How often a promise was broken, and the first few ways.
-#[derive(Debug, Clone, Default, Serialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Broken {
     pub count: u64,
     pub examples: Vec<String>,
 }
 
-#[derive(Debug, Clone, Default, Serialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Findings(pub BTreeMap<Promise, Broken>);
 
 impl Findings {
     pub fn count(&self) -> u64 {
         self.0.values().map(|broken| broken.count).sum()
+    }
+
+    /// Takes in those of another history, whose examples get a prefix.
+    pub fn absorb(&mut self, other: Self, prefix: &str) {
+        for (promise, theirs) in other.0 {
+            let broken = self.0.entry(promise).or_default();
+            broken.count += theirs.count;
+            (broken.examples).extend(theirs.examples.iter().map(|it| format!("{prefix}{it}")));
+            broken.examples.truncate(EXAMPLES);
+        }
     }
 
     fn note(&mut self, promise: Promise, how: std::fmt::Arguments) {

@@ -10,11 +10,14 @@ use std::{
 use anyhow::{Result, anyhow};
 use circlestore::{AudienceState, Device};
 use parking_lot::Mutex;
-use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{
+    mpsc::{UnboundedSender, unbounded_channel},
+    oneshot::Receiver,
+};
 
 use super::{
     full::Full,
-    light::{self, Shared, SignatureCheck, Unstarted},
+    light::{LightThread, Shared, SignatureCheck, Unstarted},
     schedule::{Order, Planned},
     site::{Directory, Site},
     world::{Gauge, Timed, World},
@@ -34,16 +37,17 @@ pub struct Crew {
     sightings: Arc<Mutex<BTreeSet<(Position, Name)>>>,
     signatures: SignatureCheck,
     members: HashMap<u32, Member>,
-    threads: Vec<JoinHandle<Result<History>>>,
+    light: Vec<(LightThread, Receiver<Result<History>>)>,
+    full: Vec<JoinHandle<Result<History>>>,
 }
 
 impl Crew {
-    /// Starts the light devices of each group on one thread, and each full one on its own.
+    /// Starts the light devices of each group on its thread, and each full one on its own.
     pub fn start(
         world: &Arc<World>,
         directory: &Arc<Directory>,
         site: Site,
-        light: &[Vec<u32>],
+        light: Vec<(LightThread, Vec<u32>)>,
         full: &[(u32, Device)],
     ) -> Result<Self> {
         let start = site.away_at.mark.position.0;
@@ -54,14 +58,13 @@ impl Crew {
             sightings: shared.sightings.clone(),
             signatures,
             members: HashMap::new(),
-            threads: Vec::new(),
+            light: Vec::new(),
+            full: Vec::new(),
         };
-        for numbers in light {
-            let (shared, devices) = (
-                shared.clone(),
-                numbers.iter().map(|it| crew.enlist(*it, None)).collect(),
-            );
-            crew.spawn("light devices", move || Ok(light::run(shared, devices)?))?;
+        for (thread, numbers) in light {
+            let devices = numbers.iter().map(|it| crew.enlist(*it, None)).collect();
+            let recorded = thread.run(shared.clone(), devices)?;
+            crew.light.push((thread, recorded));
         }
         for (number, device) in full.iter().cloned() {
             let Unstarted { orders, gauge, .. } = crew.enlist(number, Some(device.clone()));
@@ -73,20 +76,11 @@ impl Crew {
                 gauge,
                 start,
             };
-            crew.spawn("full device", move || full.live(orders))?;
+            // The name tells the fleet's own work from the library's in a profile.
+            let thread = std::thread::Builder::new().name("full device".into());
+            crew.full.push(thread.spawn(move || full.live(orders))?);
         }
         Ok(crew)
-    }
-
-    /// The names tell the fleet's own work from the library's in a profile.
-    fn spawn(
-        &mut self,
-        name: &str,
-        work: impl FnOnce() -> Result<History> + Send + 'static,
-    ) -> Result<()> {
-        self.threads
-            .push(std::thread::Builder::new().name(name.into()).spawn(work)?);
-        Ok(())
     }
 
     fn enlist(&mut self, number: u32, full: Option<Device>) -> Unstarted {
@@ -158,12 +152,12 @@ impl Crew {
     pub fn stop(self) -> Result<History> {
         drop(self.members);
         let mut history = History::default();
-        for thread in self.threads {
-            history.absorb(
-                thread
-                    .join()
-                    .map_err(|_| anyhow!("a device's thread panicked"))??,
-            );
+        let panicked = || anyhow!("a device's thread panicked");
+        for (_thread, recorded) in self.light {
+            history.absorb(recorded.blocking_recv().map_err(|_| panicked())??);
+        }
+        for thread in self.full {
+            history.absorb(thread.join().map_err(|_| panicked())??);
         }
         self.signatures.finish()?;
         history.sightings.append(&mut self.sightings.lock());

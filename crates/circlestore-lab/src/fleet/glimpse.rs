@@ -6,6 +6,7 @@ use anyhow::Result;
 use circlestore::{Device, Value};
 
 use super::{
+    population::Population,
     schedule::{Order, Planned},
     site::Directory,
     world::World,
@@ -20,9 +21,11 @@ use crate::{
 const GAP: Micros = 100_000;
 const POLL: Duration = Duration::from_millis(1);
 
-/// The light devices' keys come from the seed, so every shard knows what they will write.
+/// The light devices' keys come from the seed, so every shard knows what they will write. There must
+/// be at least one device to watch with.
 pub fn watch(
     world: &World,
+    population: &Population,
     directory: &Directory,
     plan: &[Planned],
     began: Micros,
@@ -37,13 +40,13 @@ pub fn watch(
         let Order::Write(occasion) = planned.order else {
             continue;
         };
-        if planned.at < free_at || devices.is_empty() {
+        if planned.at < free_at {
             continue;
         }
         let mut edits = world.data.write(occasion).edits;
         edits
             .retain(|edit| edit.action == Action::Insert && !world.data.may_cascade_to(edit.table));
-        let members = &world.population.members[occasion.circle as usize];
+        let members = &population.members[occasion.circle as usize];
         let is_member = |number| members.contains(&world.population.user_of(number));
         let mut readers = devices
             .iter()

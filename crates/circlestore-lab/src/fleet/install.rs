@@ -20,12 +20,16 @@ const PATIENCE: Duration = Duration::from_secs(3600);
 /// How many devices of a shard install at once, at most.
 const AT_ONCE: usize = 8;
 
+/// Each with the number of the full device that joins by it.
+pub type Codes = Vec<(u32, Code)>;
+
+#[derive(Default)]
 pub struct Installed {
     pub devices: Vec<(u32, Device)>,
     /// How long each took from its code to being current.
     pub seconds: Vec<f64>,
     /// Carries the traffic of those with a slow link.
-    _links: tokio::runtime::Runtime,
+    _links: Option<tokio::runtime::Runtime>,
 }
 
 impl Relays {
@@ -48,12 +52,10 @@ impl Relays {
 }
 
 /// A device installs over a direct connection, and has its own link from then on.
-pub fn install(
-    world: &World,
-    relays: &Relays,
-    codes: Vec<(u32, &Code)>,
-    folder: &Path,
-) -> Result<Installed> {
+pub fn install(world: &World, relays: &Relays, codes: Codes, folder: &Path) -> Result<Installed> {
+    if codes.is_empty() {
+        return Ok(Installed::default());
+    }
     let options = relays.options(folder)?;
     let links = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(2)
@@ -71,11 +73,11 @@ pub fn install(
             .context("a full device could not reach the relays through its link")?;
         urls.push(linked.urls);
     }
-    let join = |(number, code): (u32, &Code)| {
+    let join = |(number, code): (u32, Code)| {
         let began = Instant::now();
         let device = Device::prepare_join(
             &folder.join(format!("device-{number}")),
-            code,
+            &code,
             options.clone(),
         )?;
         device
@@ -97,6 +99,6 @@ pub fn install(
     Ok(Installed {
         devices,
         seconds,
-        _links: links,
+        _links: Some(links),
     })
 }

@@ -16,8 +16,14 @@ pub struct Keeper {
 }
 
 impl Keeper {
-    /// Joins, replays the store, and returns once its first full checkpoint is in the log.
-    pub fn start(folder: &Path, code: &Code, mut options: Options) -> Result<Self> {
+    /// Joins, replays the store, and returns once a full checkpoint is in the log. It publishes none
+    /// at first if the store has one already.
+    pub fn start(
+        folder: &Path,
+        code: &Code,
+        mut options: Options,
+        has_checkpoint: bool,
+    ) -> Result<Self> {
         options.checkpoints.keeper = true;
         options.checkpoints.first_weight = 1;
         let device = Device::prepare_join(&folder.join("keeper"), code, options)?;
@@ -35,9 +41,9 @@ impl Keeper {
             .sync(Some(PATIENCE))
             .context("the keeper cannot join")?;
         let _following = device.follow();
-        published
-            .recv_timeout(PATIENCE)
-            .context("the keeper publishes nothing")?;
+        if !has_checkpoint {
+            (published.recv_timeout(PATIENCE)).context("the keeper publishes nothing")?;
+        }
         Ok(Self { device, _following })
     }
 

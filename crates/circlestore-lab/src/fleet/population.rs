@@ -4,20 +4,65 @@
 //! numbers, and belong to the first users. Circle 0 is the busiest, and a circle's first member
 //! manages it.
 
+use std::collections::BTreeSet;
+
 use rand::{RngExt, seq::index::sample};
+use serde::{Deserialize, Serialize};
 
 use super::settings::{Happening, Settings};
-use crate::{data::draws, link::LinkClass};
+use crate::{
+    data::draws,
+    history::{Body, Logged, Scope},
+    link::LinkClass,
+};
 
 /// The one admin, apart from the founder.
 pub const ADMIN: u32 = 0;
 const SUPERVISOR: u32 = 1;
+
+/// What has happened to a kept store since it was founded.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct EarlierRuns {
+    count: u64,
+    /// The additions to circles and the removals, in order.
+    changes: Vec<Body>,
+    pub revoked: BTreeSet<u32>,
+    pub has_checkpoint: bool,
+}
+
+impl EarlierRuns {
+    pub fn new(count: u64, log: &[Logged]) -> Self {
+        let mut earlier = Self {
+            count,
+            ..Self::default()
+        };
+        for Logged { body, .. } in log {
+            match body {
+                Body::Add { .. } | Body::Remove { .. } => earlier.changes.push(body.clone()),
+                Body::Revoke { users } => earlier.revoked.extend(users),
+                Body::Write { parts, changes } if !changes => {
+                    earlier.has_checkpoint |= parts.iter().any(|it| it.scope == Scope::STORE);
+                }
+                _ => {}
+            }
+        }
+        earlier
+    }
+
+    /// Above every serial that those runs used, since a write's serial decides its rows' keys.
+    pub fn first_serial(&self) -> u64 {
+        self.count << 42
+    }
+}
 
 pub struct Population {
     pub users: u32,
     pub light: u32,
     pub full: u32,
     pub members: Vec<Vec<u32>>,
+    /// The users whom earlier runs revoked. Their devices take no part.
+    pub revoked: BTreeSet<u32>,
+    pub first_serial: u64,
     seed: u64,
 }
 
@@ -68,8 +113,34 @@ impl Population {
             light: people.devices - full,
             full,
             members,
+            revoked: BTreeSet::new(),
+            first_serial: 0,
             seed: settings.seed,
         }
+    }
+
+    /// The population as earlier runs have left it.
+    pub fn after(&self, earlier: &EarlierRuns) -> Self {
+        let mut members = self.members.clone();
+        for change in &earlier.changes {
+            if let Body::Add { circle, users } | Body::Remove { circle, users } = change {
+                let members = &mut members[circle.0 as usize];
+                members.retain(|user| !users.contains(user));
+                if matches!(change, Body::Add { .. }) {
+                    members.extend(users);
+                }
+            }
+        }
+        Self {
+            members,
+            revoked: earlier.revoked.clone(),
+            first_serial: earlier.first_serial(),
+            ..*self
+        }
+    }
+
+    pub fn was_revoked(&self, device: u32) -> bool {
+        self.revoked.contains(&self.user_of(device))
     }
 
     pub fn devices(&self) -> u32 {

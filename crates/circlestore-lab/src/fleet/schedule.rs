@@ -87,7 +87,7 @@ pub fn plan(
         settings,
         population,
         draws,
-        serial: 0,
+        serial: population.first_serial,
         plan: Vec::new(),
     };
     let changes = planner.changes();
@@ -110,10 +110,10 @@ pub fn plan(
 }
 
 /// Tells whether the plan leaves a device's app closed or off screen, given which start so.
-pub fn closed_at_the_end(
+pub fn closed_at_the_end<F: Fn(u32) -> bool>(
     plan: &[Planned],
-    starts_closed: impl Fn(u32) -> bool,
-) -> impl Fn(u32) -> bool {
+    starts_closed: F,
+) -> impl Fn(u32) -> bool + use<F> {
     let states = plan.iter().filter_map(|planned| match planned.order {
         Order::Close { .. } | Order::Pocket => Some((planned.device, true)),
         Order::Open => Some((planned.device, false)),
@@ -142,7 +142,7 @@ impl Planner<'_> {
     fn expected(&self) -> Expected {
         Expected {
             members: self.population.members.clone(),
-            revoked: BTreeSet::new(),
+            revoked: self.population.revoked.clone(),
         }
     }
 

@@ -142,12 +142,19 @@ pub struct Event {
     pub happening: Happening,
 }
 
+impl Event {
+    pub fn described(&self) -> (f64, String) {
+        (self.at, self.happening.to_string())
+    }
+}
+
 #[derive(Debug, Clone, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Happening {
     /// A shell command, run by shard 0.
     Run(String),
-    /// Kills the run's own relay, and starts it again after so many seconds.
+    /// Kills the run's own relay, and starts it again after so many seconds. Of relays that were
+    /// given, it kills the first that is measured, which stays dead.
     KillRelay(f64),
     /// Closes the apps of this share of the devices. A smaller share is always within a larger one.
     Close(f64),

@@ -42,7 +42,7 @@ pub struct Clock {
 }
 
 impl Clock {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             anchor: Instant::now(),
             at_anchor: Box::leak(Box::default()),
@@ -56,6 +56,11 @@ impl Clock {
     pub fn at(&self, instant: Instant) -> Micros {
         let elapsed = instant.saturating_duration_since(self.anchor).as_micros() as Micros;
         elapsed.saturating_add_signed(self.at_anchor.load(Ordering::Relaxed))
+    }
+
+    /// Prints a line of progress, with the time.
+    pub fn say(&self, stage: &str) {
+        eprintln!("[{:6.1} s] {stage}", self.now() as f64 / 1e6);
     }
 
     pub fn sleep_until(&self, time: Micros) {
@@ -76,13 +81,13 @@ pub struct Shards {
 
 impl Shards {
     /// Becomes shard 0, and gives `briefing` to each shard that comes. With no address to listen
-    /// on, it starts the others on this machine, with these arguments.
+    /// on, it starts the others on this machine, with this command.
     pub fn lead(
         count: u32,
         listen: Option<&str>,
-        arguments: &[OsString],
+        command: &[OsString],
         briefing: &impl Serialize,
-        alarm: Alarm,
+        (clock, alarm): (Clock, Alarm),
     ) -> Result<Self> {
         let listener = TcpListener::bind(listen.unwrap_or("127.0.0.1:0"))
             .context("cannot listen for shards")?;
@@ -94,28 +99,29 @@ impl Shards {
                 alarm(error.context("a shard's handshake failed"));
             }
         });
-        let mut shards = Self {
-            index: 0,
-            count,
-            clock: Clock::new(),
-            peers: Vec::new(),
-            newcomers: Some(newcomers),
-            children: Vec::new(),
-        };
+        let mut shards = Self::alone(clock);
+        (shards.count, shards.newcomers) = (count, Some(newcomers));
         for index in (1..count).filter(|_| listen.is_none()) {
-            let mut command = Command::new(std::env::current_exe()?);
-            command
-                .args([
-                    "run",
-                    "--shard",
-                    &index.to_string(),
-                    "--coordinator",
-                    &address,
-                ])
-                .args(arguments);
-            shards.children.push(command.spawn()?);
+            shards.children.push(start(command, index, &address)?);
         }
         Ok(shards)
+    }
+
+    /// The only shard of its run.
+    pub fn alone(clock: Clock) -> Self {
+        Self {
+            index: 0,
+            count: 1,
+            clock,
+            peers: Vec::new(),
+            newcomers: None,
+            children: Vec::new(),
+        }
+    }
+
+    /// The processes that this one started.
+    pub fn pids(&self) -> Vec<u32> {
+        self.children.iter().map(Child::id).collect()
     }
 
     /// Joins shard 0, and returns its briefing too.
@@ -239,21 +245,36 @@ impl Shards {
     /// The last step together, after which shard 0 misses nobody.
     pub fn part(&mut self) -> Result<()> {
         if self.index == 0 {
-            self.peers
-                .iter()
-                .for_each(|peer| peer.may_leave.store(true, Ordering::Release));
+            self.excuse_peers();
         }
         self.share((self.index == 0).then_some(()))
+    }
+
+    fn excuse_peers(&self) {
+        for peer in &self.peers {
+            peer.may_leave.store(true, Ordering::Release);
+        }
     }
 }
 
 impl Drop for Shards {
     fn drop(&mut self) {
+        // Their loss must not be reported in place of the error that is ending the run.
+        self.peers
+            .extend(self.newcomers.iter().flat_map(Receiver::try_iter));
+        self.excuse_peers();
         for child in &mut self.children {
             let _ = child.kill();
             let _ = child.wait();
         }
     }
+}
+
+/// Starts a further shard on this machine. It ends by itself when it loses shard 0.
+pub fn start(command: &[OsString], index: u32, coordinator: &str) -> Result<Child> {
+    let flags = ["--shard", &index.to_string(), "--coordinator", coordinator];
+    let mut program = Command::new(std::env::current_exe()?);
+    Ok(program.args(command).args(flags).spawn()?)
 }
 
 /// Takes the other shards' connections until all have come.

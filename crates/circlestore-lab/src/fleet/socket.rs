@@ -230,11 +230,6 @@ impl Socket {
         *self.heard_at.lock()
     }
 
-    /// Counts silence from now, as after a rest.
-    pub fn start_listening(&self) {
-        *self.heard_at.lock() = Instant::now();
-    }
-
     pub async fn send(&mut self, messages: impl IntoIterator<Item = ToRelay>) -> Result<()> {
         for message in messages {
             self.stream.feed(Message::binary(encode(&message))).await?;

@@ -1,8 +1,14 @@
-//! What all the devices of one process share.
+//! What one store's devices share in a process.
 
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU32, AtomicU64},
+};
+
+use anyhow::Result;
 
 use super::{
+    generator::Generator,
     population::Population,
     schedule::{Change, Order},
     sending::{Sending, SendingRules},
@@ -22,8 +28,9 @@ pub struct World {
     pub data: Data,
     pub sending: SendingRules,
     pub population: Population,
-    pub dialer: Dialer,
+    pub dialer: Arc<Dialer>,
     pub clock: Clock,
+    is_narrated: bool,
 }
 
 /// An order, with when it was due.
@@ -42,6 +49,25 @@ pub struct Gauge {
 }
 
 impl World {
+    pub fn new(workload: &str, generator: &Generator, is_narrated: bool) -> Result<Self> {
+        let (settings, data) = Settings::parse(workload)?;
+        Ok(Self {
+            sending: SendingRules::new(&data)?,
+            population: Population::new(&settings),
+            settings,
+            data,
+            dialer: generator.dialer.clone(),
+            clock: generator.clock,
+            is_narrated,
+        })
+    }
+
+    pub fn say(&self, stage: &str) {
+        if self.is_narrated {
+            self.clock.say(stage);
+        }
+    }
+
     pub fn link(&self, device: u32) -> Option<LinkClass> {
         self.population
             .link(device, &self.settings.links)

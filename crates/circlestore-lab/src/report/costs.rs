@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::{Figure, Percentiles, Target, waits::Waits};
-use crate::history::{Device, History, Micros};
+use crate::{
+    history::{Device, History, Micros},
+    latency::Latency,
+};
 
 /// What a run knows of itself, beside its history.
 #[derive(Debug, Default)]
@@ -32,6 +35,8 @@ pub struct ShardUsage {
     pub cpu_seconds: f64,
     /// The bytes that its light devices received in each second.
     pub received: Vec<u64>,
+    /// How long work that was ready waited for its thread of light devices.
+    pub thread_delays: Latency,
 }
 
 /// What the light devices sent and received during the load, as TCP's payload, so with TLS. A full
@@ -112,6 +117,7 @@ pub struct Fleet {
     busiest_shard: Figure,
     clock_error_ms: Figure,
     late_start_ms: Percentiles,
+    thread_delay_ms: Percentiles,
 }
 
 impl RelayCosts {
@@ -154,6 +160,10 @@ impl Fleet {
             .shards
             .iter()
             .map(|it| it.cpu_seconds / seconds / it.cores as f64);
+        let mut thread_delays = Latency::default();
+        for shard in &conditions.shards {
+            thread_delays.absorb(&shard.thread_delays);
+        }
         Self {
             shards: conditions.shards.len(),
             seconds: Figure(seconds),
@@ -175,6 +185,7 @@ impl Fleet {
             busiest_shard: Figure(busy.fold(0.0, f64::max)),
             clock_error_ms: Figure(conditions.clock_error as f64 / 1e3),
             late_start_ms: (&waits.late_start).into(),
+            thread_delay_ms: (&thread_delays).into(),
         }
     }
 }

@@ -18,15 +18,12 @@ use serde_json::Value;
 
 pub use self::{
     costs::{Conditions, Sample, ShardUsage},
-    targets::Target,
-};
-use self::{
-    targets::Judged,
-    timeline::Timeline,
+    targets::{Judged, Target, judge},
     totals::{Devices, Totals},
-    visible::{Kind, Visible},
-    waits::{Standing, Waits, WriteKind},
+    visible::Visible,
+    waits::{Series, Standing, Waits},
 };
+use self::{timeline::Timeline, visible::Kind, waits::WriteKind};
 use crate::{
     check::{Access, Findings, Log},
     data::Class,
@@ -56,9 +53,9 @@ pub struct Percentiles {
     share: Option<Figure>,
     missing: u64,
     /// These are absent if nothing was timed, since 0 would meet any target.
-    p50: Option<Figure>,
-    p99: Option<Figure>,
-    max: Option<Figure>,
+    pub p50: Option<Figure>,
+    pub p99: Option<Figure>,
+    pub max: Option<Figure>,
 }
 
 impl From<&Latency> for Percentiles {
@@ -208,7 +205,7 @@ impl Report {
             workload: conditions.workload,
             events: conditions.events,
         };
-        report.targets = targets::judge(&conditions.targets, &report.lines()?);
+        report.targets = judge(&conditions.targets, &report.lines()?);
         report.targets_missed = report.targets.values().filter(|it| !it.met).count();
         Ok(report)
     }

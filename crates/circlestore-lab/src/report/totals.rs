@@ -36,10 +36,10 @@ pub struct Totals {
     reload_on_full_ms: Percentiles,
     reload_on_light_ms: Percentiles,
     saved_per_second: Figure,
-    writes: BTreeMap<String, u64>,
-    changes: BTreeMap<String, u64>,
-    happened: BTreeMap<&'static str, u64>,
-    connections_lost_because: BTreeMap<String, u64>,
+    pub writes: BTreeMap<String, u64>,
+    pub changes: BTreeMap<String, u64>,
+    pub happened: BTreeMap<&'static str, u64>,
+    pub connections_lost_because: BTreeMap<String, u64>,
 }
 
 impl Devices {
@@ -188,7 +188,7 @@ fn happened(history: &History, access: &Access) -> BTreeMap<&'static str, u64> {
         history
             .log
             .iter()
-            .filter(|it| (it.name.device as usize) < history.devices.len())
+            .filter(|it| history.device(it.name.device).is_some())
     };
     let in_log =
         |count: fn(&Body) -> u32| by_the_fleet().map(|it| u64::from(count(&it.body))).sum();

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     history::{Device, History, Micros, Outcome, Sent, Spell},
@@ -40,7 +40,7 @@ pub enum WriteKind {
 }
 
 /// One kind of wait: all of them, and those of the writes that were due in each second.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Series {
     pub all: Latency,
     pub by_second: BTreeMap<u64, Latency>,

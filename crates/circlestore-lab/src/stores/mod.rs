@@ -1,262 +1,241 @@
-//! Thousands of stores of uneven size on the same relays.
+//! Thousands of stores of uneven size on the same relays, each run and checked as [`crate::fleet`]
+//! does one.
 //!
-//! A run [founds](founding) the stores, connects their [devices](device), and goes through each
-//! [`Phase`]. Every answer is checked against its store's [`ledger`]. At the end each log is read
-//! once more from its start.
+//! The [`workload`] is divided among the stores, and the [`layout`] divides those among shards, one
+//! for each machine. A shard starts a [`process`] for each few thousand devices. It keeps them in
+//! step, does the harm, runs the [`meter`], and adds up their [`tally`]. Shards share nothing but the
+//! time at which the load begins, and the [`report`] is made from their files.
 
-mod device;
-mod founding;
-mod ledger;
-mod report;
-mod servers;
-mod settings;
+mod layout;
+pub mod meter;
+pub mod process;
+pub mod report;
+mod tally;
+mod turns;
+mod workload;
 
 use std::{
-    path::PathBuf,
-    process::ExitCode,
-    sync::{Arc, atomic::Ordering},
-    thread::sleep,
-    time::Duration,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    process::{Child, ExitCode},
+    time::{Duration, SystemTime},
 };
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use rand::{
-    distr::{Distribution, weighted::WeightedIndex},
-    seq::IndexedRandom,
-};
-use rayon::prelude::*;
-use tokio::{runtime::Runtime, sync::watch, time::Instant};
 
 use self::{
-    device::{Connection, Handle, World},
-    founding::{Member, Store},
-    ledger::Due,
-    report::{Phase, PhaseReport, Report},
-    servers::Servers,
-    settings::Settings,
+    layout::{Layout, Share},
+    meter::{Engines, Kind},
+    process::Briefing,
+    report::Report,
+    tally::{Finishing, Results, ShardResults, Tally},
+    workload::Workload,
 };
 use crate::{
-    fleet::socket::{Dialer, Relays},
-    workload,
+    fleet::{
+        self,
+        schedule::micros,
+        servers::{RelayArguments, Servers},
+        shards::{self, Alarm, Clock, Shards},
+        stages::joined,
+    },
+    history::Micros,
+    usage,
+    workload::{Overrides, resolve},
 };
 
-const FOUNDED_AT_ONCE: usize = 32;
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Time for every store of every process to hear when the load begins.
+const LEAD_IN: Micros = 2_000_000;
+/// How long a process that has been started may take to report.
+const STARTING: Duration = Duration::from_secs(300);
 
 #[derive(Debug, clap::Args)]
 pub struct Arguments {
     /// Such as workloads/stores.toml
     workload: PathBuf,
     #[command(flatten)]
-    overrides: workload::Overrides,
-    /// A file with the line that `./run cluster up` printed; the run kills one of its relays.
-    /// Without this it starts an embedded relay
-    #[arg(long, value_name = "FILE")]
-    cluster: Option<PathBuf>,
-    /// Where an embedded relay keeps its folder
-    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
-    scratch: PathBuf,
+    overrides: Overrides,
     /// Prints one JSON object
     #[arg(long)]
     json: bool,
+    /// Writes shard-N.json there, for `merge`
+    #[arg(long, value_name = "DIR")]
+    out: Option<PathBuf>,
+    /// Where to keep the databases; it should be on a real disk
+    #[arg(long, value_name = "DIR", default_value_os_t = std::env::temp_dir())]
+    scratch: PathBuf,
+    /// Keeps the stores' keys there, and uses the stores that it already has instead of founding them
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// Ends once the stores are founded
+    #[arg(long, requires = "keep")]
+    found_only: bool,
+
+    #[command(flatten)]
+    relays: RelayArguments,
+    #[command(flatten)]
+    engines: Engines,
+    #[command(flatten)]
+    sharding: Sharding,
 }
 
-/// A store and its running devices.
-struct Agency {
-    store: Arc<Store>,
-    founder: Member,
-    devices: Vec<Handle>,
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Several machines")]
+struct Sharding {
+    /// How many machines share the stores
+    #[arg(long, value_name = "N", default_value = "1", requires = "relay")]
+    shards: NonZeroUsize,
+    /// Which of them this is, from 0
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    shard: usize,
+    /// When the load begins, in seconds since 1970; by default as soon as this shard is connected
+    #[arg(long, value_name = "TIME")]
+    start_at: Option<f64>,
+    /// Gives the first so many shards the largest store's devices, and no others
+    #[arg(long, value_name = "N", requires = "coordinator")]
+    largest_on: Option<NonZeroUsize>,
+    /// Where shard 0 listens for the rest of those
+    #[arg(long, value_name = "HOST:PORT", requires = "largest_on")]
+    coordinator: Option<String>,
 }
 
-struct Run {
-    settings: Settings,
-    servers: Servers,
-    world: Arc<World>,
-    /// The largest is first.
-    agencies: Vec<Agency>,
+/// Fails, after printing the report, if a promise was broken or a store could not be checked.
+pub fn run(arguments: Arguments) -> Result<ExitCode> {
+    let scratch = arguments.scratch.clone();
+    fleet::under_alarm(&scratch, move |folder, alarm| {
+        let Some(results) = run_shard(&arguments, folder, alarm)? else {
+            return Ok(ExitCode::SUCCESS);
+        };
+        if let Some(out) = &arguments.out {
+            results.write(&out.join(format!("shard-{}.json", arguments.sharding.shard)))?;
+        }
+        Report::new(vec![results])?.print(arguments.json)
+    })
 }
 
-pub fn run(arguments: &Arguments) -> Result<ExitCode> {
-    let text = workload::resolve(&arguments.workload, &arguments.overrides)?;
-    let settings: Settings = workload::parse(&text)?;
-    settings.check()?;
-    let (_, files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, files, files)?;
-    let sockets = settings.devices + settings.stores;
+/// Has no results if it was only to found the stores.
+fn run_shard(arguments: &Arguments, folder: &Path, alarm: Alarm) -> Result<Option<Results>> {
+    let (sharding, clock) = (&arguments.sharding, Clock::new());
+    let text = resolve(&arguments.workload, &arguments.overrides)?;
+    let workload = Workload::parse(&text)?;
+    let layout = Layout::new(&workload, sharding)?;
     ensure!(
-        (sockets as u64) < files,
-        "the run needs {sockets} sockets, and a process may open {files} files"
+        sharding.shards.get() == 1 || sharding.start_at.is_some() || arguments.found_only,
+        "several shards need the same --start-at"
     );
+    arguments
+        .keep
+        .iter()
+        .try_for_each(std::fs::create_dir_all)?;
+    let relay_folder = arguments.keep.as_deref().unwrap_or(folder);
+    let servers = Servers::new(&arguments.relays, &workload.whole.relay, relay_folder)?;
 
-    let runtime = Runtime::new()?;
-    let _inside = runtime.enter();
-    let servers = Servers::new(arguments.cluster.as_deref(), &arguments.scratch)?;
-    let report = Run::found(settings, servers, &runtime)?.measure()?;
-    match arguments.json {
-        true => println!("{}", serde_json::to_string(&report)?),
-        false => println!("{report}"),
+    let briefing = Briefing {
+        workload: text.clone(),
+        relays: servers.relays.clone(),
+        token: servers.token.clone(),
+        keep: arguments.keep.clone(),
+        found_only: arguments.found_only,
+        processes: layout.processes.clone(),
+    };
+    let command = ["stores-process".into(), "--scratch".into(), folder.into()];
+    let count = layout.processes.len() as u32 + 1;
+    let mut processes = Shards::lead(count, None, &command, &briefing, (clock, alarm))?;
+    processes.assemble(STARTING)?;
+    processes.set_clocks()?;
+    clock.say(&format!("founding {}", described(&layout.processes)));
+    processes.meet()?;
+    let founded = clock.now();
+    if arguments.found_only {
+        clock.say("the stores are founded");
+        return processes.part().map(|()| None);
     }
-    Ok(ExitCode::from(u8::from(!report.has_passed())))
+
+    clock.say("connecting");
+    let mut guests = start_guests(&layout, sharding, folder)?;
+    processes.gather(())?;
+    let connected = clock.now();
+    let began = match sharding.start_at {
+        Some(time) => on_clock(time, clock)?,
+        None => connected + LEAD_IN,
+    };
+    processes.share(Some(began))?;
+    clock.say(&format!("the load begins at {:.1} s", began as f64 / 1e6));
+
+    let ended = began + micros(workload.whole.load.seconds);
+    let own = (processes.pids().into_iter()).chain(guests.iter().map(Child::id));
+    let generators = Vec::from_iter(own.flat_map(usage::family));
+    let watched = || {
+        let mut watched = arguments.engines.watched();
+        watched.extend(servers.pids().into_iter().map(|it| (Kind::Relays, it)));
+        watched.extend(generators.iter().map(|it| (Kind::Generators, *it)));
+        watched
+    };
+    // A harm that every machine did would be done many times.
+    let events = if sharding.shard == 0 {
+        &workload.whole.events[..]
+    } else {
+        &[]
+    };
+    let usage = std::thread::scope(|scope| {
+        let harm = scope.spawn(|| servers.enact_all(events, clock, began));
+        let usage = meter::measure(watched, clock, began..ended);
+        joined(harm).map(|()| usage)
+    })?;
+
+    clock.say("the load has ended; settling and checking each store");
+    let (mut tally, mut finished) = (Tally::default(), Vec::new());
+    for (theirs, at) in processes.gather(None)?.into_iter().flatten() {
+        tally.absorb(theirs);
+        finished.push(at);
+    }
+    processes.part()?;
+    for guest in &mut guests {
+        let status = guest.wait()?;
+        ensure!(status.success(), "a part of the largest store failed");
+        finished.push(clock.now());
+    }
+    let finishing = Finishing {
+        founded,
+        connected,
+        ended,
+        finished,
+    };
+    let shard = ShardResults {
+        shard: sharding.shard,
+        shards: sharding.shards.get(),
+        workload: text,
+        finishing,
+        tally,
+    };
+    Ok(Some(Results {
+        shard: Some(shard),
+        usage,
+    }))
 }
 
-impl Run {
-    fn found(settings: Settings, servers: Servers, runtime: &Runtime) -> Result<Self> {
-        let relays = Relays {
-            urls: servers.urls(),
-            authority: None,
-        };
-        let world = Arc::new(World {
-            dialer: Dialer::new(&relays)?,
-            write_bytes: settings.write_bytes,
-            is_on_screen: watch::Sender::new(false),
-            lost_connections: 0.into(),
-        });
-        runtime.block_on(world.dialer.check())?;
-        let began = Instant::now();
-        let found = |devices: usize| {
-            let (store, members) = runtime.block_on(Store::found(&world.dialer, devices))?;
-            let (store, _inside) = (Arc::new(store), runtime.enter());
-            let start = |member| Handle::start(world.clone(), store.clone(), member, true);
-            Ok(Agency {
-                founder: members[0].clone(),
-                devices: members.into_iter().map(start).collect(),
-                store,
-            })
-        };
-        let founders = rayon::ThreadPoolBuilder::new().num_threads(FOUNDED_AT_ONCE);
-        let sizes = settings.sizes().into_par_iter().with_max_len(1);
-        let agencies: Result<_> = founders.build()?.install(|| sizes.map(found).collect());
-        let agencies = agencies.context("a store could not be founded")?;
-        eprintln!("founded the stores in {:.1?}", began.elapsed());
-        Ok(Self {
-            settings,
-            servers,
-            world,
-            agencies,
-        })
-    }
-
-    fn measure(mut self) -> Result<Report> {
-        let mut report = Report::default();
-        self.await_all(Connection::Resting)?;
-        report.phases.insert(Phase::Idle, self.play(Phase::Idle)?);
-        self.world.is_on_screen.send_replace(true);
-        self.await_all(Connection::Live)?;
-        for phase in [
-            Phase::Watching,
-            Phase::Steady,
-            Phase::Burst,
-            Phase::RelayDies,
-        ] {
-            report.phases.insert(phase, self.play(phase)?);
-        }
-
-        self.settle(|| self.agencies.iter().all(|it| it.behind() == 0));
-        let reread = |it: &Agency| {
-            Handle::start(
-                self.world.clone(),
-                it.store.clone(),
-                it.founder.clone(),
-                false,
-            )
-        };
-        let rereaders: Vec<_> = self.agencies.iter().map(reread).collect();
-        let pairs = || self.agencies.iter().zip(&rereaders);
-        self.settle(|| pairs().all(|(agency, reader)| agency.is_current(reader)));
-        for (rank, (agency, rereader)) in (1..).zip(pairs()) {
-            self.judge(rank, agency, rereader, &mut report);
-        }
-        Ok(report)
-    }
-
-    fn await_all(&self, wanted: Connection) -> Result<()> {
-        let devices = || self.agencies.iter().flat_map(|it| &it.devices);
-        let are_all = self.settle(|| devices().all(|it| it.status().connection == wanted));
-        ensure!(are_all, "some devices never became {wanted:?}");
-        Ok(())
-    }
-
-    /// Returns whether it came true in time.
-    fn settle(&self, is_settled: impl Fn() -> bool) -> bool {
-        let give_up = Instant::now() + Duration::from_secs(self.settings.settle_seconds);
-        while !is_settled() {
-            if Instant::now() >= give_up {
-                return false;
-            }
-            sleep(LOOK_EVERY);
-        }
-        true
-    }
-
-    /// Has devices write on a schedule that waits for no answer.
-    fn play(&mut self, phase: Phase) -> Result<PhaseReport> {
-        let settings = &self.settings;
-        let (ordinary, bursting) = match phase {
-            Phase::Idle | Phase::Watching => (0, 0),
-            Phase::Steady | Phase::RelayDies => (settings.writes_a_second, 0),
-            Phase::Burst => (settings.writes_a_second, settings.burst.writes_a_second),
-        };
-        let (rate, stores) = (ordinary + bursting, WeightedIndex::new(settings.shares())?);
-        let (began, rng) = (Instant::now(), &mut rand::rng());
-        self.world.lost_connections.store(0, Ordering::Relaxed);
-        if phase == Phase::RelayDies {
-            self.servers.kill_a_relay()?;
-        }
-        let used_before = self.servers.cpu_seconds();
-        for number in 0..u64::from(rate) * settings.phase_seconds {
-            let at = began + Duration::from_secs(number) / rate;
-            sleep(at - Instant::now());
-            let store = match rand::random_ratio(bursting, rate) {
-                true => settings.burst.rank - 1,
-                false => stores.sample(rng),
-            };
-            let device = self.agencies[store].devices.choose(rng);
-            device.context("no device")?.write(Due { phase, at });
-        }
-        sleep(began + Duration::from_secs(settings.phase_seconds) - Instant::now());
-        let seconds = began.elapsed().as_secs_f64();
-        let cores = |(kind, used)| (kind, (used - used_before[kind]) / seconds);
-        Ok(PhaseReport {
-            cores: self.servers.cpu_seconds().into_iter().map(cores).collect(),
-            relays_mb: self.servers.resident_mb_of_relays(),
-            lost_connections: self.world.lost_connections.load(Ordering::Relaxed),
-            ..PhaseReport::default()
-        })
-    }
-
-    fn judge(&self, rank: usize, agency: &Agency, rereader: &Handle, report: &mut Report) {
-        let (size, behind) = (agency.devices.len(), agency.behind());
-        report.stores += 1;
-        report.largest_store = report.largest_store.max(size);
-        report.current += size - behind;
-        report.behind += behind;
-        report.not_read_back += usize::from(!agency.is_current(rereader));
-
-        let readers = agency.devices.iter().chain([rereader]);
-        let readings: Vec<_> = readers.map(|it| it.status().reading).collect();
-        let (id, ledger) = (agency.store.rosters.id(), agency.store.ledger.lock());
-        let violations = ledger.violations(&readings).into_iter();
-        (report.violations).extend(violations.map(|it| format!("store {id}: {it}")));
-        for write in ledger.writes() {
-            report.writes += 1;
-            if write.due.phase != Phase::Burst || rank != self.settings.burst.rank {
-                report.add(write, size - 1, 2 * rank > self.settings.stores);
-            }
-        }
-    }
+/// Starts this shard's further processes of a largest store that is spread over machines.
+fn start_guests(layout: &Layout, sharding: &Sharding, folder: &Path) -> Result<Vec<Child>> {
+    let Some(coordinator) = &sharding.coordinator else {
+        return Ok(Vec::new());
+    };
+    let command = fleet::shard_command(folder, None);
+    let start = |index: &u32| shards::start(&command, *index, coordinator);
+    layout.guests.iter().map(start).collect()
 }
 
-impl Agency {
-    fn is_current(&self, device: &Handle) -> bool {
-        let status = device.status();
-        status.connection == Connection::Live
-            && status.unsaved == 0
-            && self.store.ledger.lock().is_current(status.reading)
-    }
+/// A time in seconds since 1970, which must still be to come, as this clock will show it.
+fn on_clock(time: f64, clock: Clock) -> Result<Micros> {
+    let time = Duration::try_from_secs_f64(time).context("--start-at is not a time")?;
+    let now = SystemTime::UNIX_EPOCH.elapsed()?;
+    let wait = time.checked_sub(now).with_context(|| {
+        let late = now.saturating_sub(time).as_secs_f64();
+        format!("this machine was ready {late:.1} s after --start-at")
+    })?;
+    Ok(clock.now() + wait.as_micros() as Micros)
+}
 
-    fn behind(&self) -> usize {
-        let is_behind = |device: &&Handle| !self.is_current(device);
-        self.devices.iter().filter(is_behind).count()
-    }
+fn described(processes: &[Vec<Share>]) -> String {
+    let stores: usize = processes.iter().map(Vec::len).sum();
+    format!("{stores} stores in {} processes", processes.len())
 }

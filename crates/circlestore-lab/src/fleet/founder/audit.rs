@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, path::Path};
 
 use anyhow::{Context, Result};
 use circlestore_protocol::{
-    self as protocol, Change, CircleChange, KeyChange, Keyring, Position, Rosters, StoreChange,
-    VerifiedEntry,
+    self as protocol, Audience, Change, CircleChange, KeyChange, Keyring, Position, Rosters,
+    StoreChange, VerifiedEntry,
     message::{Mark, PositionedEntry, ToDevice},
 };
 use rayon::prelude::*;
@@ -59,6 +59,20 @@ impl<'a> Founder<'a> {
 
     /// Returns every entry since it last read, up to the head.
     pub async fn read_on(&mut self) -> Result<Vec<Logged>> {
+        // The founder's own writes went to the model when it made them.
+        self.read_and_model(|logged| logged.name.device != FOUNDER)
+            .await
+    }
+
+    /// The same, for a founder that was put aside before any row was written.
+    pub async fn read_earlier_runs(&mut self) -> Result<Vec<Logged>> {
+        let log = self.read_and_model(|_| true).await?;
+        // A run can end between a revocation and the next write.
+        self.open_closed(vec![Audience::Store]).await?;
+        Ok(log)
+    }
+
+    async fn read_and_model(&mut self, is_new: fn(&Logged) -> bool) -> Result<Vec<Logged>> {
         let mut entries = BTreeMap::new();
         let mut wraps = Vec::new();
         let (pipeline, mut read) = (&self.pipeline, self.read);
@@ -99,6 +113,8 @@ impl<'a> Founder<'a> {
             .filter(|it| it.write().is_some_and(|it| it.in_store))
             .count() as u64;
 
+        entries.values().for_each(|entry| self.note_stamp(entry));
+
         for (position, entry) in entries.iter().filter(|(_, entry)| entry.roster().is_some()) {
             let applied = self
                 .rosters
@@ -119,13 +135,24 @@ impl<'a> Founder<'a> {
             .map(|(position, entry)| reader.logged(position, entry));
         let mut log = Vec::new();
         for (logged, write) in opened.collect::<Result<Vec<_>>>()? {
-            // The founder's own writes went to the model when it made them.
-            if let Some(write) = write.filter(|_| logged.name.device != FOUNDER) {
+            if let Some(write) = write.filter(|_| is_new(&logged)) {
                 self.give_to_model(Position(logged.position), &write)?;
             }
             log.push(logged);
         }
         Ok(log)
+    }
+
+    /// A device's next entry must follow its last.
+    fn note_stamp(&mut self, entry: &protocol::Entry) {
+        let number = self.directory.name(entry.author, entry.stamp.id).device;
+        let last = match entry.author == self.identity.id() {
+            true => Some(&mut self.last),
+            false => self.stamps.get_mut(number as usize),
+        };
+        if let Some(last) = last.filter(|last| last.number < entry.stamp.number) {
+            *last = entry.stamp;
+        }
     }
 
     /// Whether a relay has ever said that the log has lost its end.

@@ -3,14 +3,15 @@
 //! A real device reads the whole roster before it joins. Here every entry of a phase is built
 //! against the founder's copy, which then takes them in at the positions that the relay gave them.
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use circlestore_protocol::{
-    Change, Code, CodeKind, Composer, Identity, Intent, Setting, Stamp, Submission, UserId,
+    Audience, Change, Code, CodeKind, Composer, Identity, Intent, Setting, Stamp, Submission,
+    UserId,
 };
 use futures_util::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 
-use super::{Founder, advance, new_id};
+use super::{BATCH, Founder, advance, new_id};
 use crate::fleet::population::ADMIN;
 
 const JOINS_AT_ONCE: usize = 256;
@@ -40,8 +41,9 @@ impl Founder<'_> {
         // The founder, the keeper and one user are admins, and each acts alone.
         self.change(vec![Intent::Set(Setting::Consent(None))])
             .await?;
-        for invite in (0..).zip(codes).map(invite) {
-            self.change(vec![invite]).await?;
+        let invites: Vec<_> = (0..).zip(codes).map(invite).collect();
+        for batch in invites.chunks(BATCH) {
+            self.change_store_in_order(batch).await?;
         }
         self.join(0..users).await?;
 
@@ -49,6 +51,27 @@ impl Founder<'_> {
             (0..users).map(|user| (user, self.population.light_devices(user).skip(1).collect()));
         self.link(further.collect()).await?;
         self.join(users..light).await
+    }
+
+    /// Each change to a roster must have seen the one before. While nobody else writes, their positions
+    /// are known beforehand, so none has to wait for a receipt.
+    async fn change_store_in_order(&mut self, intents: &[Intent]) -> Result<()> {
+        let chain = self.rosters.chain(Audience::Store);
+        let (mut position, mut submissions) = (chain.context("no store")?.last(), Vec::new());
+        for intent in intents {
+            let stamp = advance(&mut self.last);
+            let composer = self.composer(&self.identity);
+            let submission = composer.change(stamp, intent, &mut rand::rng())?;
+            position = position.next();
+            self.apply(vec![(position, submission.clone())])?;
+            submissions.push(submission);
+        }
+        let saved = self.pipeline.submit(&self.identity, &submissions).await?;
+        ensure!(
+            saved.last() == Some(&position),
+            "another device wrote to the store while it was being founded"
+        );
+        Ok(())
     }
 
     /// Makes the code with which a keeper joins. An admin's device may be one.
@@ -70,38 +93,45 @@ impl Founder<'_> {
         })
     }
 
-    /// Makes the codes with which the full devices join by themselves.
-    pub async fn invite_full_devices(&mut self, relays: &[String]) -> Result<Vec<Code>> {
-        let devices = self.population.light..self.population.devices();
-        self.link(
-            (0..)
-                .zip(devices.clone().map(|device| vec![device]))
-                .collect(),
-        )
-        .await?;
-        self.read = self.head().await?;
-        let code = |device| Code {
-            kind: CodeKind::Link,
-            store: self.rosters.id(),
-            seed: *self.secret.code(device).seed(),
-            relays: relays.into(),
-            known: Default::default(),
-        };
-        Ok(devices.map(code).collect())
+    /// Makes the codes with which these users' full devices join by themselves, each with that
+    /// device's number.
+    pub async fn invite_full_devices(
+        &mut self,
+        users: Vec<u32>,
+        relays: &[String],
+    ) -> Result<Vec<(u32, Code)>> {
+        let codes = self.link_others(&users, relays).await?;
+        let numbers = users.iter().map(|user| self.population.light + user);
+        Ok(numbers.zip(codes).collect())
     }
 
     /// Makes a code for one more device of a user.
     pub async fn link_another(&mut self, user: u32) -> Result<Code> {
-        let device = self.population.devices() + rand::random_range(0..1 << 30);
-        self.link(vec![(user, vec![device])]).await?;
+        Ok(self.link_others(&[user], &[]).await?.remove(0))
+    }
+
+    /// A code serves once, and a store may be used again, so each is drawn at random.
+    async fn link_others(&mut self, users: &[u32], relays: &[String]) -> Result<Vec<Code>> {
+        let draw = |user: &u32| {
+            (
+                *user,
+                rand::random_range(self.population.devices()..u32::MAX),
+            )
+        };
+        let links: Vec<_> = users.iter().map(draw).collect();
+        // Once a store has been used, one user's link can make another's stale.
+        for link in &links {
+            self.link_one_each(vec![*link]).await?;
+        }
         self.read = self.head().await?;
-        Ok(Code {
+        let code = |(_, number)| Code {
             kind: CodeKind::Link,
             store: self.rosters.id(),
-            seed: *self.secret.code(device).seed(),
-            relays: Vec::new(),
+            seed: *self.secret.code(number).seed(),
+            relays: relays.into(),
             known: Default::default(),
-        })
+        };
+        Ok(links.into_iter().map(code).collect())
     }
 
     /// Has each user's first device make the codes for some others.

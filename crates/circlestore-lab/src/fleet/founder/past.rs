@@ -49,14 +49,23 @@ impl Founder<'_> {
     }
 
     /// The writes that the devices which are away have missed.
-    pub async fn write_missed(&mut self, data: &Data, settings: &Settings) -> Result<()> {
+    pub async fn write_missed(
+        &mut self,
+        data: &Data,
+        settings: &Settings,
+        first_serial: u64,
+    ) -> Result<()> {
         let (draws, circles) = (
             &mut draws(settings.seed, "missed", 0),
             settings.people.circles.into(),
         );
         let occasion = |number| {
             let circle = settings.load.circle_skew.pick(circles, draws) as u32;
-            past(MISSED_SERIALS + number, draw_class(settings, draws), circle)
+            past(
+                first_serial + MISSED_SERIALS + number,
+                draw_class(settings, draws),
+                circle,
+            )
         };
         let count = (settings.past.hours_behind * settings.past.writes_an_hour) as u64;
         self.write_occasions(data, (0..count).map(occasion).collect())

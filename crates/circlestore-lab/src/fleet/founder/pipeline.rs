@@ -17,6 +17,8 @@ const TRIES: usize = 40;
 const PAUSE: Duration = Duration::from_millis(250);
 /// How long a relay may be silent. Nothing here is timed, and the machine may be very busy.
 const SILENCE: Duration = Duration::from_secs(20);
+/// A relay whose machine is gone never answers, and each of thousands of stores would wait for it.
+const FIRST_DIAL: Duration = Duration::from_secs(2);
 
 pub struct Pipeline<'a> {
     dialer: &'a Dialer,
@@ -139,7 +141,8 @@ impl<'a> Pipeline<'a> {
         let first = rand::random_range(0..self.dialer.relays());
         let mut tries = 0;
         loop {
-            let dialed = timeout(SILENCE, self.dialer.dial(first + tries, None)).await;
+            let patience = SILENCE.min(FIRST_DIAL * (tries as u32 + 1));
+            let dialed = timeout(patience, self.dialer.dial(first + tries, None)).await;
             let result = match dialed.context("the relay is silent").flatten() {
                 Ok((socket, nonce)) => work(socket, nonce).await,
                 Err(error) => Err(error),

@@ -27,6 +27,11 @@ pub struct SavedFounder {
 impl<'a> Founder<'a> {
     pub async fn save(&mut self) -> Result<SavedFounder> {
         self.read_roster_changes().await?;
+        self.save_unread().await
+    }
+
+    /// The same, for a founder that has made every entry itself.
+    pub async fn save_unread(&self) -> Result<SavedFounder> {
         let head = self.start_at(self.head().await?);
         Ok(SavedFounder {
             seed: *self.identity.seed(),
@@ -71,7 +76,12 @@ impl<'a> Founder<'a> {
     /// Opens the epochs that a join has closed, as each circle's next writer would.
     pub async fn open_closed_circles(&mut self) -> Result<()> {
         let circles = self.directory.circles.iter().map(|it| (*it).into());
-        let closed = circles.filter(|it| self.rosters.open_epoch(*it, Rosters::NOW).is_none());
+        self.open_closed(circles.collect()).await
+    }
+
+    pub(super) async fn open_closed(&mut self, audiences: Vec<Audience>) -> Result<()> {
+        let is_closed = |it: &Audience| self.rosters.open_epoch(*it, Rosters::NOW).is_none();
+        let closed = audiences.into_iter().filter(is_closed);
         let openings = closed.map(|audience| Intent::Open {
             audience,
             void: Vec::new(),

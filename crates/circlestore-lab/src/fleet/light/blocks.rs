@@ -1,14 +1,16 @@
 //! The blocks that one thread's devices have been sent. Most are the same bytes for many devices,
 //! and the rest are the same entries cut differently, so each block and each entry is checked once.
+//! So is each write to circles, although every reader is sent it in a message of its own.
 
 use std::{
     collections::{HashMap, hash_map},
+    rc::Rc,
     sync::LazyLock,
 };
 
 use anyhow::{Context, Result, ensure};
 use circlestore_protocol::{
-    Audience, DeviceId, Keyring, Position, Stamp,
+    Audience, AudienceKey, DeviceId, Epoch, Keyring, Position, Stamp,
     codec::encode,
     message::{Block, EntryReceipt, Mark, PositionedEntry, ToDevice},
 };
@@ -34,8 +36,27 @@ pub fn is_block(message: &[u8]) -> bool {
     message.first() == Some(&*BLOCK_TAG)
 }
 
+/// The first byte of a message with writes to circles.
+static PRIVATE_TAG: LazyLock<u8> = LazyLock::new(|| encode(&ToDevice::Private(Vec::new()))[0]);
+
+/// The rest of a message, if it has writes to circles.
+pub fn private_entries(message: &[u8]) -> Option<&[u8]> {
+    message.strip_prefix(&[*PRIVATE_TAG])
+}
+
+/// A write to circles that some device of this thread has opened.
+pub struct Opened {
+    pub encoded: Box<[u8]>,
+    pub author: DeviceId,
+    pub receipt: EntryReceipt,
+    /// The key that opened each part. Another device could open it exactly if it has the same.
+    pub keys: Vec<(Audience, Epoch, AudienceKey)>,
+}
+
 #[derive(Default)]
 pub struct Blocks {
+    /// Readers of different circles are shown different parts of a write, so it can have several forms.
+    opened: HashMap<Position, Vec<Rc<Opened>>>,
     by_hash: HashMap<blake3::Hash, Checked>,
     entries: HashMap<Position, Known>,
 }
@@ -107,6 +128,31 @@ impl Blocks {
         };
         self.by_hash.insert(hash, Checked { through, record });
         Ok(())
+    }
+
+    /// Opens the write with which these bytes begin, unless the thread has opened the same bytes.
+    pub fn open(&mut self, bytes: &[u8], shared: &Shared, keyring: &Keyring) -> Result<Rc<Opened>> {
+        let (position, _) = take_from_bytes(bytes)?;
+        let forms = self.opened.entry(position).or_default();
+        if let Some(opened) = forms.iter().find(|it| bytes.starts_with(&it.encoded)) {
+            return Ok(opened.clone());
+        }
+        let (positioned, rest) = take_from_bytes::<PositionedEntry>(bytes)?;
+        let (entry, stamp) = (&positioned.entry, positioned.entry.stamp);
+        let parts = entry.write().into_iter().flat_map(|write| write.parts());
+        let keys = parts.filter_map(|part| {
+            let key = keyring.get(part.audience, part.epoch)?;
+            Some((part.audience, part.epoch, key.clone()))
+        });
+        let opened = Rc::new(Opened {
+            encoded: bytes[..bytes.len() - rest.len()].into(),
+            author: entry.author,
+            receipt: EntryReceipt { stamp, position },
+            keys: keys.collect(),
+        });
+        shared.open(positioned, keyring)?;
+        forms.push(opened.clone());
+        Ok(opened)
     }
 
     pub fn has(&self, hash: blake3::Hash) -> bool {

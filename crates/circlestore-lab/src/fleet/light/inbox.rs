@@ -5,13 +5,13 @@ use std::sync::atomic::Ordering;
 
 use anyhow::{Result, bail, ensure};
 use circlestore_protocol::{
-    Audience, Change, CircleChange, Denial, Position, Wrap,
+    Audience, Change, CircleChange, Denial, Position, Rosters, Wrap,
     codec::decode,
     limits::LONG_BACKLOG,
     message::{CircleHistory, CloseReason, EntryReceipt, Mark, PositionedEntry, ToDevice, ToRelay},
 };
 
-use super::{CircleLoad, Light, Waking};
+use super::{CircleLoad, Light, Waking, blocks::private_entries};
 use crate::history::{Advance, Delivery, Micros, Reload};
 
 /// What a message means for the connection.
@@ -29,6 +29,10 @@ pub enum Heard {
 impl Light {
     pub fn hear(&mut self, bytes: &[u8], now: Micros) -> Result<Heard> {
         if self.store_load.is_none() {
+            if let Some(entries) = private_entries(bytes) {
+                self.read_private(entries, now)?;
+                return Ok(Heard::More);
+            }
             let hash = blake3::hash(bytes);
             if !self.blocks.borrow().has(hash) {
                 let mut blocks = self.blocks.borrow_mut();
@@ -54,10 +58,6 @@ impl Light {
             ToDevice::Pong { head, .. } => {
                 self.welcome = self.welcome.max(Some(head));
                 self.waking = Waking::Over;
-            }
-            ToDevice::Private(entries) => {
-                let deliveries = self.open_circle_parts(entries, false, now)?;
-                self.private.extend(deliveries);
             }
             ToDevice::Rosters { entries, wraps, .. } => self.read_rosters(entries, &wraps, now)?,
             ToDevice::Own(receipts) => receipts
@@ -90,6 +90,7 @@ impl Light {
                     "the log has gone back to {}",
                     head.position
                 );
+                self.check_freshness(head.position)?;
                 (self.welcome, self.has_connected) = (Some(head.position), true);
                 self.record.last_welcome = Some(head.position.0);
                 self.move_roster(head);
@@ -109,6 +110,59 @@ impl Light {
             other => bail!("the relay said {other:?}"),
         }
         Ok(Heard::More)
+    }
+
+    /// A relay that answered before it had caught up would let a device think itself current.
+    fn check_freshness(&self, head: Position) -> Result<()> {
+        let (known, rosters) = (self.known_at_hello, self.shared.rosters.borrow());
+        // A device that woke to send asks for the head afterwards. A revoked one is told its revocation.
+        let is_exempt = self.waking == Waking::Greeting
+            || (rosters.access(self.identity.id(), Audience::Store, Rosters::NOW)).is_none();
+        ensure!(
+            head >= known || is_exempt,
+            "a relay said that the log ends at {head}, not {known}"
+        );
+        Ok(())
+    }
+
+    /// Takes in the writes to circles that belong to the next block.
+    fn read_private(&mut self, entries: &[u8], at: Micros) -> Result<()> {
+        let (count, mut rest) = postcard::take_from_bytes::<u64>(entries)?;
+        for _ in 0..count {
+            let opened = (self.blocks.borrow_mut()).open(rest, &self.shared, &self.keyring)?;
+            rest = &rest[opened.encoded.len()..];
+            let position = opened.receipt.position;
+            if opened.author == self.identity.id() {
+                self.saved(opened.receipt, at);
+            }
+            for (audience, epoch, key) in &opened.keys {
+                let has_key = self.keyring.get(*audience, *epoch) == Some(key);
+                ensure!(has_key, "the device has no key for the write at {position}");
+                let delivery = self.delivery(position, *audience, false, at);
+                self.private.extend(delivery);
+            }
+        }
+        ensure!(rest.is_empty(), "a message goes on after its entries");
+        Ok(())
+    }
+
+    /// The record of a part that the device has opened, if that is a circle's and within the history.
+    fn delivery(
+        &self,
+        position: Position,
+        audience: Audience,
+        replayed: bool,
+        at: Micros,
+    ) -> Option<Delivery> {
+        let is_recorded =
+            audience.circle().is_some() && position > self.shared.away_at.mark.position;
+        is_recorded.then(|| Delivery {
+            position: position.0,
+            scope: self.shared.directory.scope(audience),
+            at,
+            replayed,
+            loss: None,
+        })
     }
 
     /// Returns false if no block with this hash has been checked.
@@ -226,32 +280,17 @@ impl Light {
         }
     }
 
-    pub fn open_circle_parts(
-        &mut self,
-        entries: Vec<PositionedEntry>,
-        replayed: bool,
-        at: Micros,
-    ) -> Result<Vec<Delivery>> {
-        let mut deliveries = Vec::new();
+    /// Takes in writes from the history of a circle.
+    pub fn replay(&mut self, entries: Vec<PositionedEntry>, at: Micros) -> Result<()> {
         for positioned in entries {
             self.notice_own(&positioned, at);
             let position = positioned.position;
-            let circles = self
-                .shared
-                .open(positioned, &self.keyring)?
-                .into_iter()
-                .filter(|it| it.circle().is_some());
-            let scopes = circles.map(|circle| self.shared.directory.scope(circle));
-            let recorded = scopes.filter(|_| position > self.shared.away_at.mark.position);
-            deliveries.extend(recorded.map(|scope| Delivery {
-                position: position.0,
-                scope,
-                at,
-                replayed,
-                loss: None,
-            }));
+            for audience in self.shared.open(positioned, &self.keyring)? {
+                let delivery = self.delivery(position, audience, true, at);
+                self.record.deliveries.extend(delivery);
+            }
         }
-        Ok(deliveries)
+        Ok(())
     }
 
     fn ask_for_history(&mut self) {
@@ -289,8 +328,7 @@ impl Light {
         }: CircleHistory,
         now: Micros,
     ) -> Result<()> {
-        let deliveries = self.open_circle_parts(entries, true, now)?;
-        self.record.deliveries.extend(deliveries);
+        self.replay(entries, now)?;
         let Some(load) = self.loads.get_mut(&circle) else {
             bail!("a history came unasked")
         };

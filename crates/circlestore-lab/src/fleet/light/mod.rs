@@ -13,6 +13,7 @@ mod session;
 mod shared;
 mod signatures;
 mod store_load;
+mod threads;
 
 use std::{
     cell::RefCell,
@@ -32,7 +33,11 @@ use tokio::{
 };
 
 use self::{blocks::Blocks, outbox::Outbox, store_load::StoreLoad};
-pub use self::{shared::Shared, signatures::SignatureCheck};
+pub use self::{
+    shared::Shared,
+    signatures::SignatureCheck,
+    threads::{Habit, LightThread, LightThreads},
+};
 use super::{
     site::{Start, restore_keys},
     world::{Gauge, Timed},
@@ -70,6 +75,8 @@ struct Light {
     store_load: Option<StoreLoad>,
     /// The head of this connection's `Welcome`, once that has come.
     welcome: Option<Position>,
+    /// The last position that any device of this process had been sent when this one said hello.
+    known_at_hello: Position,
     /// How far a session that it began only to send has come.
     waking: Waking,
     /// Since its app was opened. What it makes until then is queued.
@@ -101,28 +108,16 @@ struct CircleLoad {
     began: Micros,
 }
 
-/// Runs devices on this thread until their orders end, and returns what they recorded.
-pub fn run(shared: Shared, devices: Vec<Unstarted>) -> std::io::Result<History> {
-    // A phone wraps keys on cores of its own, and never behind an admin's 30,000.
-    let _pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(1)
-        .use_current_thread()
-        .build();
-    let shared = Rc::new(shared);
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build()?;
-    let (tasks, blocks) = (
-        tokio::task::LocalSet::new(),
-        Rc::<RefCell<Blocks>>::default(),
-    );
+/// Runs one store's devices on this thread until their orders end, and returns what they recorded.
+async fn run(shared: Shared, devices: Vec<Unstarted>) -> anyhow::Result<History> {
+    let (shared, blocks) = (Rc::new(shared), Rc::<RefCell<Blocks>>::default());
     let reservations = Rc::new(Semaphore::new(TURNS));
     let start = |Unstarted {
                      number,
                      orders,
                      gauge,
                  }| {
-        tasks.spawn_local(
+        tokio::task::spawn_local(
             Light::new(
                 shared.clone(),
                 blocks.clone(),
@@ -134,13 +129,10 @@ pub fn run(shared: Shared, devices: Vec<Unstarted>) -> std::io::Result<History> 
         )
     };
     let running: Vec<_> = devices.into_iter().map(start).collect();
-    let devices = tasks.block_on(&runtime, async {
-        let mut records = Vec::new();
-        for device in running {
-            records.push(device.await?);
-        }
-        std::io::Result::Ok(records)
-    })?;
+    let mut devices = Vec::new();
+    for device in running {
+        devices.push(device.await?);
+    }
     Ok(History {
         devices,
         blocks: blocks.take().into_history(),
@@ -192,6 +184,7 @@ impl Light {
             store_load: None,
             ahead: None,
             welcome: None,
+            known_at_hello: Position::START,
             waking: Waking::Over,
             has_connected: false,
             // The fleet went into its pockets at different times.

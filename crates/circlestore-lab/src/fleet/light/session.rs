@@ -277,6 +277,7 @@ impl Light {
             if let ToRelay::Hello(hello) = &mut greeting_message {
                 hello.woke_to_send = self.waking == Waking::Greeting;
             }
+            self.known_at_hello = self.shared.latest();
             self.outgoing = vec![greeting_message];
             let next = self.converse(&mut socket, is_again, greeting, orders).await;
             if self.end_session() {

@@ -137,8 +137,7 @@ impl Light {
                 } else if !store_load.circles.remove(&circle) {
                     bail!("a history came unasked");
                 }
-                let deliveries = self.open_circle_parts(entries, true, now)?;
-                self.record.deliveries.extend(deliveries);
+                self.replay(entries, now)?;
             }
             ToDevice::Block(block) => self.move_roster(block.through),
             ToDevice::Private(_) => {}
