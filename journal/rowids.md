@@ -31,13 +31,17 @@ every statement that SQLite compiled it into, which [stopped sound writes](bugs/
 
 An app reads a rowid, binds it into a synced column, and on another device binds that value to look the row up. It finds another row. There are three places at which to stop that.
 
-**Refuse the store.** An app that binds its own number 1 makes exactly the calls of one that binds the rowid 1, since drivers fetch the last rowid after every insert. No check can refuse one and accept the other.
-The two could be told apart if each device's rowids came from a range of its own. But an import must keep the rowids that it finds, since the file's other tables may hold them.
+**Refuse the store.** Chosen. An app that binds its own number 1 makes exactly the calls of one that binds the rowid 1. So each device numbers new rows from 2<sup>46</sup> + its number × 2<sup>30</sup>, and a write is refused if it stores
+the rowid of a row that exists, as a number or inside a text. Refusing the whole range would also refuse an app's own 14-digit numbers. Only a table's first row needs a number, since SQLite counts on from the largest.
+The fold's insert always asks for one, and the app's statement is rewritten only while the table is below the range. Moving the row afterwards was rejected, since `RETURNING` and triggers have seen its number by then.
+A rowid now takes 7 bytes in its row and 6 in each index entry, where a table of a million rows took 3 and 3.
+
+An import keeps the rowids that it finds, since the file's other tables may hold them. A migration numbers from 1, since its statements must give every device the same result.
 
 **Refuse the read, or the lookup.** Picking a row by a rowid that the same device has read is documented, right and common. It was built once, and [stopped ordinary reads](bugs/records-1-an-entry-stops-other-tables-reads.md).
 
 **Make the rowid the same everywhere.** Two offline devices must then choose different numbers, and each number must travel with its row. That is the hidden key, which a table with no primary key has.
 Giving one to every table would do nothing for existing rows, whose devices have no common numbers. It would add up to 8 bytes to each insert, each index entry and each row of a checkpoint, for all the apps that never store a rowid.
 
-So one design does avoid it, for new rows, and a schema can choose that design table by table. We did not make it the only one. SQLite itself does not keep such rowids through a dump or a `VACUUM`.
+A schema can choose that design table by table. We did not make it the only one. SQLite itself does not keep such rowids through a dump or a `VACUUM`.
 The [limits](../docs/reference/limits.md#a-devices-own-rowids) say so.

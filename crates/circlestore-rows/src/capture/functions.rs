@@ -8,7 +8,7 @@ use uuid::{Builder, Uuid};
 use super::{Sandbox, authorizer::StatementOrigin, recorder::WriteStage};
 use crate::{
     Entropy, StatementRefusal,
-    schema::{REFUSING_FUNCTION, TableId, USER_FUNCTION, new_keys::FUNCTION},
+    schema::{REFUSING_FUNCTION, TableId, USER_FUNCTION, new_keys::FUNCTION, rowid_ranges},
     state::deletions::content,
 };
 
@@ -76,6 +76,12 @@ pub(super) fn register(
             recording.made_keys.insert((table, key));
         }
         Ok(Some(key))
+    })?;
+
+    let shared = sandbox.clone();
+    connection.create_scalar_function(rowid_ranges::FUNCTION, 1, flags, move |call| {
+        let device = shared.state().new_keys.device_number().unwrap_or(0);
+        Ok(rowid_ranges::first_rowid(device, call.get(0)?))
     })?;
 
     let (shared, last_tick) = (sandbox.clone(), Cell::new(0));

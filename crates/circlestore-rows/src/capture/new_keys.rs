@@ -38,6 +38,10 @@ impl NewKeys {
         self.device_number = Some(number);
     }
 
+    pub(super) fn device_number(&self) -> Option<u16> {
+        self.device_number
+    }
+
     pub(super) fn next(&mut self, table: TableId, largest: i64, entropy: &dyn Entropy) -> i64 {
         let device = *self.device_number.get_or_insert_with(|| {
             let mut bytes = [0; 2];

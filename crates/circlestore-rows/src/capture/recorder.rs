@@ -27,7 +27,7 @@ use super::{
 use crate::{
     Error, Result, Value,
     key::Key,
-    local::{LocalTables, Touches, WantedRowids, kept_rowids, sides},
+    local::{LocalTables, Touches, WantedRowids, kept_rowids, sides, stored_rowids::StoredRowids},
     schema::{ColumnId, KeptRowid, OnDelete, Rowid, Table, TableId},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
@@ -371,6 +371,7 @@ pub(super) fn take_edits(
     let rowids_read = standing.try_for_each(|(key, row)| {
         (row.iter()).try_for_each(|row| rowids.read(tables, key.table(schema), row))
     });
+    let stored_rowids = StoredRowids::among(tables, after.iter().flatten().flatten());
     let taken_back = take_back_capture(tables.connection(), restarts).and(rowids_read);
     let (after, (), reached, ()) = (after?, departures_read?, reached?, taken_back?);
     local?.put_back(tables.connection())?;
@@ -417,6 +418,7 @@ pub(super) fn take_edits(
         edits.push(edit);
     }
     children_left?;
+    stored_rowids?.refuse_in(tables, &edits)?;
     let cascaded = (cascaded, |key: &Key| edit_of(key, None));
     let sends_an_action = (recording.actions).leave_out(catalog, &mut edits, cascaded, gone)?;
     edits

@@ -331,6 +331,12 @@ fn each_statement(
     let respelled = Respelled::new(sql);
     let sql = respelled.text();
     let sql = &*tables.catalog().schema().hide_columns(sql);
+    // This comes last, since the checks above would take the query that it adds for the app's.
+    let is_due = |it: &_| crate::local::stored_rowids::is_below_ranges(tables, it);
+    let sql = &*match caller {
+        StatementOrigin::AppWrite => tables.catalog().schema().begin_rowid_ranges(sql, is_due)?,
+        _ => sql.into(),
+    };
     let _entered = sandbox.enter(caller);
     let mut visit = |statement: &mut Statement<'_>, alone| {
         // VACUUM is the one statement that never asks the authorizer.

@@ -21,7 +21,9 @@ use super::{
 use crate::{
     Error, Result, Rows, Value,
     order::SortKey,
-    schema::{Collation, ColumnId, Rowid, Table, TableId, quote, without_primary_key},
+    schema::{
+        Collation, ColumnId, Rowid, Table, TableId, quote, rowid_ranges, without_primary_key,
+    },
     state::{
         edit::{RowEdit, refusal},
         imposters::{IMPOSTER, KeyIndex},
@@ -240,6 +242,13 @@ impl DeferredIndexes {
             return edits
                 .iter()
                 .try_for_each(|it| self.write(tables, noted, it));
+        }
+        // The first row starts this device's range, and SQLite numbers the others on from there.
+        if table.rowid == Rowid::Local && largest < rowid_ranges::RANGES.start {
+            let mut edits = edits;
+            bare.waiting = edits.split_off(1);
+            self.write(tables, noted, &edits[0])?;
+            return self.insert_waiting(tables, noted);
         }
         let inserts = bare.inserts.get_or_insert_with(|| {
             let stored = table.columns.iter().filter(|it| it.is_stored());

@@ -12,6 +12,7 @@ mod external_content;
 pub(crate) mod kept_rowids;
 mod rowids;
 pub(crate) mod search;
+pub(crate) mod stored_rowids;
 mod tables;
 mod touches;
 

@@ -51,6 +51,7 @@ mod proofreading;
 mod protected_rows;
 mod report;
 mod rewrite;
+pub(crate) mod rowid_ranges;
 mod rowids;
 mod scratch;
 pub(crate) mod search;
@@ -189,6 +190,28 @@ impl Schema {
                 (rewrite::with_new_keys(&sql, self.tables.iter()).into_owned()).into()
             }
         }
+    }
+
+    /// The same statements, in which a table that `is_below_ranges` begins this device's range of rowids.
+    pub(crate) fn begin_rowid_ranges<'s, E>(
+        &self,
+        sql: &'s str,
+        is_below_ranges: impl Fn(&Table) -> Result<bool, E>,
+    ) -> Result<Cow<'s, str>, E> {
+        let mut due = Vec::new();
+        let tables = self.tables.iter().filter(|it| it.past.dropped.is_none());
+        if rewrite::mentions(sql, "into") {
+            for table in tables.filter(|it| it.rowid == Rowid::Local && may_name(sql, &it.name)) {
+                // An earlier statement of the text may empty the table.
+                if rewrite::mentions(sql, "delete") || is_below_ranges(table)? {
+                    due.push(table);
+                }
+            }
+        }
+        Ok(match due.is_empty() {
+            true => sql.into(),
+            false => rewrite::with_first_rowids(sql, &due),
+        })
     }
 
     /// The app's queries as a device runs them.

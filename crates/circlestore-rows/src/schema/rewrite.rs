@@ -14,7 +14,7 @@ use super::{
     quote,
     stars::{self, Stars},
 };
-use crate::schema::new_keys;
+use crate::schema::{new_keys, rowid_ranges};
 
 /// Pieces of a text, each with what takes its place.
 #[derive(Default)]
@@ -84,6 +84,26 @@ pub(super) fn with_new_keys<'s, 't>(
             .filter(|it| has_visible_hidden_key(it) && !is_a_common_table(statement, &it.name));
         if insert.rows.selects_all() {
             read_shown_columns(insert.rows, keyed, &mut replacements);
+        }
+    }
+    replacements.apply(sql)
+}
+
+/// The text, in which every INSERT into one of these tables gives its first row a rowid of this device's range.
+pub(super) fn with_first_rowids<'s>(sql: &'s str, tables: &[&Table]) -> Cow<'s, str> {
+    let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
+    let text = source.whole();
+    for into in (0..text.tokens.len()).filter(|&index| text.is(index, TK_INTO)) {
+        let insert = Insert::after(text, into);
+        // An insert into a rearranged table that lists no columns is left as it is, to be refused.
+        let is_its = |it: &&&Table| {
+            it.name.eq_ignore_ascii_case(&insert.table)
+                && (insert.columns.is_some() || !it.is_rearranged)
+        };
+        if let Some(table) = tables.iter().find(is_its) {
+            let first = rowid_ranges::expression(&quote(&table.name));
+            let of_many = format!("CASE row_number() OVER () WHEN 1 THEN {first} END");
+            supply_rowid(&insert, table, (&first, &of_many), &mut replacements);
         }
     }
     replacements.apply(sql)
@@ -308,35 +328,53 @@ impl<'a> Insert<'a> {
     }
 }
 
-/// A statement that is malformed is left for SQLite to refuse.
+impl Insert<'_> {
+    /// Such a statement is left for SQLite to refuse.
+    fn is_malformed(&self) -> bool {
+        self.rows.tokens.is_empty() || self.columns.is_some_and(|it| it.tokens.is_empty())
+    }
+}
+
+fn quoted_list(names: &[String]) -> String {
+    Vec::from_iter(names.iter().map(|it| quote(it))).join(", ")
+}
+
 fn supply_key(insert: &Insert<'_>, table: &Table, replacements: &mut Replacements) {
-    let (rows, listed) = (insert.rows, insert.column_names());
-    if rows.tokens.is_empty() || insert.columns.is_some_and(|it| it.tokens.is_empty()) {
+    if let Some(key) = table.rowid_column() {
+        let new_key = new_keys::expression(table, &quote(&table.columns[key].name));
+        return supply_rowid(insert, table, (&new_key, &new_key), replacements);
+    }
+    // A hidden key beside an audience column is an ordinary column, and has a default. If a
+    // migration has rearranged the columns, the statement is left as it is, to be refused.
+    let (rows, is_unlisted) = (
+        insert.rows,
+        insert.columns.is_none() && !insert.is_malformed(),
+    );
+    if is_unlisted && !rows.is(0, TK_DEFAULT) && !table.is_rearranged {
+        let list = quoted_list(&table.unlisted_insert_columns());
+        replacements.insert(rows.at(), format!(" ({list}) "));
+    }
+}
+
+/// Gives the rows that have no rowid that of `new_key`, or of `of_many` unless the statement has just one row.
+fn supply_rowid(
+    insert: &Insert<'_>,
+    table: &Table,
+    (new_key, of_many): (&str, &str),
+    replacements: &mut Replacements,
+) {
+    if insert.is_malformed() {
         return;
     }
-    let names = listed.unwrap_or_else(|| table.unlisted_insert_columns());
-    let list = || {
-        names
-            .iter()
-            .map(|it| quote(it))
-            .collect::<Vec<_>>()
-            .join(", ")
-    };
-    let Some(key) = table.rowid_column() else {
-        // A hidden key beside an audience column is an ordinary column, and has a default. If a
-        // migration has rearranged the columns, the statement is left as it is, to be refused.
-        if insert.columns.is_none() && !rows.is(0, TK_DEFAULT) && !table.is_rearranged {
-            replacements.insert(rows.at(), format!(" ({}) ", list()));
-        }
-        return;
-    };
-    let key_name = quote(&table.columns[key].name);
-    let new_key = new_keys::expression(table, &key_name);
+    let (rows, key) = (insert.rows, table.rowid_column());
+    let names = (insert.column_names()).unwrap_or_else(|| table.unlisted_insert_columns());
+    let list = || quoted_list(&names);
+    let key_name = key.map_or("_rowid_".into(), |key| quote(&table.columns[key].name));
     if rows.is(0, TK_DEFAULT) {
         return replacements.replace(rows.span(), format!(" ({key_name}) VALUES ({new_key})"));
     }
     let is_key = |name: &String| match table.column_named(name) {
-        Some(column) => column == key,
+        Some(column) => Some(column) == key,
         None => Rowid::is_name(name),
     };
     let place = names.iter().position(is_key);
@@ -359,8 +397,8 @@ fn supply_key(insert: &Insert<'_>, table: &Table, replacements: &mut Replacement
             let mut results: Vec<_> = (0..names.len()).map(|at| format!("c{at}")).collect();
             let start = format!(r#" WITH "to insert" ({}) AS ("#, results.join(", "));
             match place {
-                Some(place) => results[place] = format!("coalesce(c{place}, {new_key})"),
-                None => results.push(new_key),
+                Some(place) => results[place] = format!("coalesce(c{place}, {of_many})"),
+                None => results.push(of_many.into()),
             }
             replacements.insert(rows.at(), start);
             // The first branch of a compound query gives the others' values its affinity here, which an

@@ -1,7 +1,8 @@
 //! The text of the SQL by which the fold reads and writes one table.
 
 use crate::schema::{
-    ColumnId, KeyColumn, OnDelete, Reference, ReferenceKind, Schema, Table, quote,
+    ColumnId, KeyColumn, OnDelete, Reference, ReferenceKind, Rowid, Schema, Table, quote,
+    rowid_ranges,
 };
 
 /// One table's statements.
@@ -17,7 +18,29 @@ pub(crate) struct Statements {
     /// By index in the table's references.
     pub(crate) references: Vec<ReferenceStatements>,
     assignments: Vec<String>,
+    inserting: Inserting,
     by_key: String,
+}
+
+/// What an insert says beside its table's name.
+#[derive(Clone)]
+struct Inserting {
+    columns: String,
+    placeholders: String,
+    has_own_rowid: bool,
+}
+
+impl Inserting {
+    fn sql(&self, name: &str) -> String {
+        let (columns, placeholders) = (&self.columns, &self.placeholders);
+        match self.has_own_rowid {
+            true => format!(
+                "INSERT OR ABORT INTO {name} ({columns}, _rowid_) VALUES ({placeholders}, {})",
+                rowid_ranges::expression(name)
+            ),
+            false => format!("INSERT OR ABORT INTO {name} ({columns}) VALUES ({placeholders})"),
+        }
+    }
 }
 
 /// Each takes the referenced values. Where `children` has one more parameter, it is the audience.
@@ -43,7 +66,11 @@ impl Statements {
             .filter(|c| c.is_stored())
             .map(|c| quote(&c.name))
             .collect();
-        let (placeholders, stored) = (vec!["?"; stored.len()].join(", "), stored.join(", "));
+        let inserting = Inserting {
+            columns: stored.join(", "),
+            placeholders: vec!["?"; stored.len()].join(", "),
+            has_own_rowid: table.rowid == Rowid::Local,
+        };
         let selected = select_list(table, |id| table.columns[id].is_stored());
         let select_all = format!("SELECT {selected} FROM {name}");
         let by_key = matching(table, table.primary_key.iter().copied());
@@ -51,7 +78,8 @@ impl Statements {
         Self {
             select: format!("{select_all} WHERE {by_key}"),
             select_rowid: format!("SELECT _rowid_ FROM {name} WHERE {by_key}"),
-            insert: format!("INSERT OR ABORT INTO {name} ({stored}) VALUES ({placeholders})"),
+            insert: inserting.sql(&name),
+            inserting,
             delete: format!("DELETE FROM {name} WHERE {by_key}"),
             references: references
                 .map(|r| ReferenceStatements::new(schema, latest, table, r))
@@ -74,7 +102,7 @@ impl Statements {
         Self {
             select: format!("{selected}{name} WHERE {by_key}"),
             select_rowid: format!("SELECT _rowid_ FROM {name} WHERE {by_key}"),
-            insert: self.insert.replacen(&self.name, name, 1),
+            insert: self.inserting.sql(name),
             delete: self.delete.replacen(&self.name, name, 1),
             name: name.to_owned(),
             ..self.clone()

@@ -207,7 +207,7 @@ fn an_insert_gets_no_list_of_columns_that_a_migration_has_rearranged_in_circles(
 fn a_row_with_a_key_of_its_own_keeps_the_rowid_that_the_app_saw() {
     let schema = "CREATE TABLE tag (name TEXT PRIMARY KEY, n)";
     let (mut ada, mut ben) = (Device::new(schema, &[]), Device::new(schema, &[]));
-    let all = "SELECT rowid, name FROM tag ORDER BY rowid";
+    let all = "SELECT rowid - (1 << 46), name FROM tag ORDER BY rowid";
     let hers = Entry::new(
         ada.draft("INSERT INTO tag (name) VALUES ('z'), ('m')")
             .unwrap()

@@ -313,7 +313,7 @@ fn a_peers_entry_in_a_search_index_does_not_make_reads_of_other_tables_fail() {
     for sql in [
         "SELECT slug FROM page JOIN page_search ON page.rowid = page_search.rowid WHERE page_search MATCH 'warfarin'",
         "SELECT slug FROM (SELECT rowid, * FROM page)",
-        "SELECT slug FROM page WHERE rowid = 1",
+        "SELECT slug FROM page WHERE rowid = (1 << 46) + 1",
         "SELECT 'a' FROM post JOIN post_search ON id = post_search.rowid WHERE post_search MATCH 'aspirin'",
     ] {
         assert_eq!(reader.read(sql), ["a"], "{sql}");

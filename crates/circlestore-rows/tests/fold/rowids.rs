@@ -224,17 +224,16 @@ fn a_column_that_has_both_own_rowids_and_keys_can_be_matched_with_either() {
 
 #[test]
 fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_it_is_the_tables_key() {
-    search_by_bound_rowids("slug TEXT UNIQUE");
+    search_by_bound_rowids("slug TEXT UNIQUE").unwrap();
 }
 
-// Known issue L26.
 #[test]
-#[should_panic(expected = "finds another row")]
-fn a_rowid_that_the_app_reads_and_binds_is_the_same_on_every_device_if_the_table_has_another_key() {
-    search_by_bound_rowids("slug TEXT PRIMARY KEY");
+fn a_rowid_that_the_app_reads_and_binds_is_refused_if_the_table_has_another_key() {
+    let refusal = search_by_bound_rowids("slug TEXT PRIMARY KEY").unwrap_err();
+    assert_eq!(refusal.name(), "SqlNotAllowed");
 }
 
-fn search_by_bound_rowids(column: &str) {
+fn search_by_bound_rowids(column: &str) -> circlestore_rows::Result<()> {
     let schema =
         &format!("CREATE TABLE page ({column}); CREATE VIRTUAL TABLE page_search USING fts5(body)");
     let (mut writer, mut reader) = (Device::new(schema, &[]), Device::new(schema, &[]));
@@ -248,7 +247,7 @@ fn search_by_bound_rowids(column: &str) {
         let index = "INSERT INTO page_search (rowid, body) VALUES (?, ?)";
         writer.rows.execute(index, &row).unwrap();
     }
-    let parts = writer.rows.finish_capture().unwrap().parts;
+    let parts = writer.rows.finish_capture()?.parts;
     reader.fold(&crate::device::Entry::new(parts));
     reader.commit();
     let rowid = reader
@@ -256,6 +255,7 @@ fn search_by_bound_rowids(column: &str) {
         .concat();
     let found = reader.read(&format!("SELECT slug FROM page WHERE rowid = {rowid}"));
     assert_eq!(found, ["warfarin"], "the reader finds another row");
+    Ok(())
 }
 
 #[test]
@@ -346,4 +346,51 @@ fn a_rowid_is_followed_through_defaults_local_tables_own_indexes_and_recursion()
     }
     device.write("INSERT INTO log SELECT title FROM local__tab JOIN page ON page.rowid = page_row");
     device.write("INSERT INTO log VALUES (0); INSERT INTO link (id) VALUES ('b')");
+}
+
+fn rowid_of(device: &mut Device, slug: &str) -> i64 {
+    let sql = "SELECT rowid FROM page WHERE slug = ?";
+    match device.rows.query(sql, &[slug.into()]).unwrap().rows[0][0] {
+        circlestore_rows::Value::Integer(rowid) => rowid,
+        ref other => panic!("{other:?}"),
+    }
+}
+
+#[test]
+fn a_rowid_that_the_app_has_read_cannot_be_stored_in_any_form() {
+    let mut device = with_a_page();
+    let rowid = rowid_of(&mut device, "a");
+    for sql in [
+        format!("INSERT INTO starred (page_row) VALUES ({rowid})"),
+        format!("UPDATE starred SET page_row = '{rowid}'"),
+        format!("INSERT INTO log VALUES ({rowid}.0)"),
+        format!("INSERT INTO log VALUES (json_object('page', {rowid}))"),
+        format!("INSERT INTO page (slug) VALUES ('b'); INSERT INTO log VALUES ({rowid} + 1)"),
+    ] {
+        assert_refused(&mut device, &sql, "the rowid of page");
+    }
+    device.write(&format!("INSERT INTO log VALUES ({rowid} + 1)"));
+    device.write(&format!("UPDATE page SET seen = 1 WHERE rowid = {rowid}"));
+}
+
+#[test]
+fn each_device_numbers_its_own_and_others_rows_in_a_range_of_its_own() {
+    for insert in [
+        "INSERT INTO page (slug) VALUES ('a'); INSERT INTO page VALUES ('b', '', 0)",
+        "INSERT INTO page (slug) VALUES ('a'), ('b') ON CONFLICT DO NOTHING",
+        "INSERT INTO page SELECT value, '', 0 FROM json_each('[\"b\", \"a\"]') ORDER BY value",
+    ] {
+        let [mut ada, mut ben] = [1, 2].map(|number| {
+            let mut device = Device::new(SCHEMA, &[A]);
+            device.rows.set_device_number(number);
+            device
+        });
+        let write = ada.write(insert);
+        assert_eq!(ben.loss(&write), None);
+        for (number, device) in [(1, &mut ada), (2, &mut ben)] {
+            let first = (1 << 46) + (number << 30) + 1;
+            let rowids = ["a", "b"].map(|slug| rowid_of(device, slug));
+            assert_eq!(rowids, [first, first + 1], "{insert}");
+        }
+    }
 }

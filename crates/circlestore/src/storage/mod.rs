@@ -539,6 +539,7 @@ impl Database {
             self.rows.ignore_changes();
             self.progress = self.get("progress")?.unwrap_or_default();
             self.rows.set_user(self.progress.user);
+            self.rows.set_device_number(self.progress.device_number.1);
             self.stored_progress = self.progress.clone();
             let is_outdated = self.shows_older_rows()?;
             self.rows.set_outdated(is_outdated);

@@ -1,9 +1,6 @@
 //! The known issues of rows, each as a test that is expected to fail. `journal/bugs/` says what has been tried.
 
-use crate::{
-    lost_predecessors::{CIRCLE, Pair, write},
-    stage::column,
-};
+use crate::lost_predecessors::{CIRCLE, Pair, write};
 
 fn ward() -> Pair {
     let schema = format!(
@@ -14,23 +11,6 @@ fn ward() -> Pair {
     let rows = "INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES ('insulin', 1);
         INSERT INTO chart VALUES ($, 'day', 1), ($, 'night', 1)";
     Pair::new(&schema, rows)
-}
-
-// Known issue K18.
-#[test]
-#[should_panic(expected = "it names another row")]
-fn a_rowid_that_an_app_reads_and_binds_names_the_same_row_everywhere() {
-    let mut it = ward();
-    write(&it.ada, "INSERT INTO drip VALUES ('saline', 1)");
-    write(&it.ben, "INSERT INTO drip VALUES ('warfarin', 1)");
-    let rowid = column(&it.ben, "SELECT rowid FROM drip WHERE drug = 'warfarin'");
-    it.ben
-        .execute("INSERT INTO bed VALUES (?, 'starred')", &rowid)
-        .unwrap();
-    it.sync();
-    let stored = it.read("SELECT number FROM bed WHERE patient = 'starred'");
-    let found = it.read(&format!("SELECT drug FROM drip WHERE rowid = {stored}"));
-    assert_eq!(found, "warfarin", "it names another row");
 }
 
 // Known issue L20.

@@ -824,6 +824,7 @@ pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> 
     };
     if batch.database.progress().device_number.0 != me.span.from {
         batch.database.progress_mut().device_number = (me.span.from, me.ordinal as u16);
+        (batch.database.rows_mut()).set_device_number(me.ordinal as u16);
     }
     batch.unsaved.members.iter().try_for_each(|circle| {
         batch
