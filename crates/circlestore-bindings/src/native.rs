@@ -25,8 +25,11 @@ impl Native {
     /// Opens or prepares the device in a folder. It starts offline.
     pub fn open(folder: &Path, opening: &OpenRequest, tell: Tell) -> Result<Self, Failure> {
         let _diagnostics = opening.start_diagnostics(&tell);
-        if let Some(key) = opening.key.filter(|_| opening.salvage) {
-            Device::salvage(folder, &key.into())?;
+        if opening.salvage {
+            match opening.key {
+                Some(key) => Device::salvage(folder, &key.into())?,
+                None => Device::mend(folder)?,
+            };
         }
         let options = Options {
             key: opening.key.map(Into::into),

@@ -18,7 +18,8 @@ pub struct OpenRequest {
     /// Encrypts the database. Base64 in JSON.
     #[serde(default, deserialize_with = "read_key")]
     pub key: Option<[u8; 32]>,
-    /// Cuts a damaged encrypted folder back to its last whole commit first, as `Device::salvage` does.
+    /// Cuts a damaged encrypted folder back to its last whole commit first, as `Device::salvage` does. For a plain
+    /// one it is `Device::mend`.
     #[serde(default)]
     pub salvage: bool,
     /// Allows `ws://` to another machine.

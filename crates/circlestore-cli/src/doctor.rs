@@ -19,17 +19,42 @@ struct Finding {
     message: String,
 }
 
-/// Opens the device, and reads its rows and its outbox. Returns the audiences whose rows are damaged.
-fn examine(folder: &FolderArguments) -> circlestore::Result<(Device, Vec<Audience>)> {
+/// Opens the device, and reads its outbox. Returns the audiences whose rows differ from their digests, unless its pages
+/// have shown damage already.
+fn examine(
+    folder: &FolderArguments,
+    has_bad_pages: bool,
+) -> circlestore::Result<(Device, Vec<Audience>)> {
     let device = Device::open(&folder.path, folder.options()?)?;
     device.status()?;
-    let damaged = device.damaged_audiences()?;
+    let damaged = match has_bad_pages {
+        true => Vec::new(),
+        false => device.damaged_audiences()?,
+    };
     Ok((device, damaged))
+}
+
+/// Checks a plain folder's pages, and mends what it can.
+fn bad_pages(folder: &FolderArguments) -> circlestore::Result<Option<Finding>> {
+    let message = match Device::mend(&folder.path) {
+        Ok(false) => return Ok(None),
+        Ok(true) => {
+            "Some pages of the file were damaged. The rows are hidden until a sync has loaded them again."
+        }
+        Err(error) if error.name() == "DatabaseDamaged" => {
+            "Some pages of the file are damaged, and no reload can mend them. Let this device send what it \
+             can, then link a new one and revoke this one."
+        }
+        Err(error) => return Err(error),
+    };
+    Ok(Some(Finding::new("DatabaseDamaged", message)))
 }
 
 pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
     // The rows are checked first, since a sync would build on damaged ones.
-    let examined = examine(folder);
+    let bad_pages = bad_pages(folder)?;
+    let has_bad_pages = bad_pages.is_some();
+    let examined = examine(folder, has_bad_pages);
     let is_salvaged = match (&examined, folder.options()?.key) {
         (Err(error), Some(key)) if error.name() == "DatabaseDamaged" => {
             Device::salvage(&folder.path, &key)?
@@ -37,7 +62,7 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
         _ => false,
     };
     let (device, damaged) = &if is_salvaged {
-        examine(folder)
+        examine(folder, has_bad_pages)
     } else {
         examined
     }?;
@@ -50,6 +75,7 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
         );
         Finding::new("DatabaseDamaged", message)
     }));
+    findings.extend(bad_pages);
     if is_salvaged {
         let message = "The encrypted file was damaged, and has been cut back to its last whole commit. \
                        Later writes are lost, unless a relay has them.";
@@ -60,7 +86,13 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
     let outcome = device.sync(Some(PATIENCE));
     let status = device.status()?;
     let is_current = outcome.is_ok() && !status.revoked;
-    findings.extend(outcome.err().map(|error| explain(&error, &before, &status)));
+    let is_news = |error: &Error| !has_bad_pages || error.name() != "DatabaseDamaged";
+    findings.extend(
+        outcome
+            .err()
+            .filter(is_news)
+            .map(|error| explain(&error, &before, &status)),
+    );
     if status.revoked {
         let message = "This device has been revoked, and holds no rows. Ask for a new code.";
         findings.push(Finding::new("AccessLost", message));
@@ -79,7 +111,8 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
             status.position
         ));
     }
-    if damaged.is_empty() && !status.revoked {
+    let is_intact = damaged.is_empty() && !has_bad_pages;
+    if is_intact && !status.revoked {
         lines.push("Its rows match their digests.".into());
     }
     let (own, others): (Vec<_>, Vec<_>) = if status.revoked {
@@ -112,7 +145,7 @@ pub fn run(folder: &FolderArguments, output: Output) -> Result<()> {
         .map(|it| json!({ "error": it.name, "message": it.message }));
     let reply = json!({
         "current": is_current,
-        "intact": damaged.is_empty(),
+        "intact": is_intact,
         "findings": Vec::from_iter(findings),
         "linked_by": linked_by,
         "other_devices": others,

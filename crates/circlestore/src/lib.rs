@@ -74,7 +74,8 @@ pub use event::{Event, UserDevice};
 pub use milestone::{AwaitedItem, Milestone};
 #[cfg(feature = "native")]
 pub use native::{
-    CopyProgress, Following, Interrupt, Options, SystemEntropy, locking_descriptors, write_whole,
+    CopyProgress, Following, Interrupt, Options, SystemEntropy, connect as connect_to_plain_file,
+    locking_descriptors, write_whole,
 };
 pub use states::{AudienceState, ItemState, OutboxItem};
 pub use storage::{

@@ -218,24 +218,86 @@ fn a_truncated_device_is_named_and_takes_nothing_from_others() {
     assert_eq!(ada.count("item"), 500);
 }
 
-// Known issue K25.
+/// Changes a page, given where a text starts in it.
+type Damage = fn(&mut [u8], usize);
+
+fn damage_pages_with(device: &Device, text: &str, damage: Damage) {
+    let file = device.folder.join("circlestore.db");
+    let mut bytes = std::fs::read(&file).unwrap();
+    for page in bytes.chunks_mut(4096) {
+        while let Some(start) = page
+            .windows(text.len())
+            .position(|it| it == text.as_bytes())
+        {
+            damage(page, start);
+        }
+    }
+    std::fs::write(&file, bytes).unwrap();
+}
+
+fn change_the_dose(page: &mut [u8], start: usize) {
+    page[start + 5] = b'9';
+}
+
 #[test]
-#[should_panic(expected = "the damage is shown as data")]
-fn a_changed_value_in_a_plain_folder_is_not_shown_as_data() {
+fn a_changed_value_in_a_plain_folder_is_not_shown_as_data_and_doctor_loads_the_true_one() {
     let site = Site::new();
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
-    ada.write(&item("dose 10"));
+    let ben = ada.invite("ben");
+    ben.write(&item("dose 10"));
+    ben.sync();
     ada.sync();
-    let file = ada.folder.join("circlestore.db");
-    let mut bytes = std::fs::read(&file).unwrap();
-    while let Some(start) = bytes.windows(7).position(|it| it == b"dose 10") {
-        bytes[start + 5] = b'9';
+    ada.write(&item("pending"));
+    damage_pages_with(&ada, "dose 10", change_the_dose);
+    for sql in [ITEM_IDS, "UPDATE item SET id = id || '!'"] {
+        assert_eq!(ada.error(&["sql", sql]), "DatabaseDamaged");
     }
-    std::fs::write(&file, bytes).unwrap();
-    let ran = ada.run(&["sql", ITEM_IDS]);
-    let is_shown = ran.status.success() && ran.ok().to_string().contains("dose 90");
-    assert!(!is_shown, "the damage is shown as data");
+    assert!(circlestore::Device::mend(&ada.folder).unwrap());
+    assert_eq!(ada.error(&["sql", ITEM_IDS]), "StoreReloading");
+    ada.sync();
+    assert_eq!(ada.rows(ITEM_IDS), ["dose 10", "pending"]);
+
+    damage_pages_with(&ada, "dose 10", change_the_dose);
+    assert_eq!(
+        ada.ok(&["doctor"])["findings"][0]["error"],
+        "DatabaseDamaged"
+    );
+    assert_agree(&[&ada, &ben]);
+    assert_eq!(ada.rows(ITEM_IDS), ["dose 10", "pending"]);
+}
+
+#[test]
+fn damage_that_no_reload_can_mend_stays_named_and_is_not_encrypted() {
+    let damages: [(bool, Damage); 2] = [(false, change_the_dose), (true, |page, _| page.fill(0))];
+    for (is_synced, damage) in damages {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        ada.write(&item("dose 10"));
+        if is_synced {
+            ada.sync();
+        }
+        damage_pages_with(&ada, "dose 10", damage);
+        let key = circlestore::FolderKey::from([1; 32]);
+        let encrypted = circlestore::Device::change_key(&ada.folder, None, Some(&key));
+        assert_eq!(encrypted.unwrap_err().name(), "DatabaseDamaged");
+        ada.run(&["doctor"]);
+        assert_eq!(ada.error(&["sql", ITEM_IDS]), "DatabaseDamaged");
+    }
+}
+
+#[test]
+fn another_sqlite_that_reads_a_plain_folder_and_moves_its_log_damages_nothing() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let other = rusqlite::Connection::open(ada.folder.join("circlestore.db")).unwrap();
+    other.execute_batch("SELECT * FROM item").unwrap();
+    ada.write(&many_items("a", 50, 1000));
+    drop(other);
+    assert_eq!(ada.count("item"), 50);
+    assert_eq!(ada.ok(&["doctor"])["intact"], true);
 }
 
 // Known issue K62.

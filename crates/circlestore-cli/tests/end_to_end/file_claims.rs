@@ -382,7 +382,8 @@ fn a_restore_keeps_the_files_of_deleted_rows_of_conflicts_and_of_voided_rows() {
 
 /// A device knows no writers of the rows that it has from a checkpoint, or from before an upgrade.
 fn forget_writers(device: &Device) -> usize {
-    let database = rusqlite::Connection::open(device.folder.join("circlestore.db")).unwrap();
+    let database =
+        circlestore::connect_to_plain_file(&device.folder.join("circlestore.db")).unwrap();
     (database.execute("DELETE FROM circlestore__file_writers", [])).unwrap()
 }
 

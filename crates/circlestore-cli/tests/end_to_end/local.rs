@@ -169,7 +169,7 @@ fn a_local_row_whose_check_no_longer_holds_does_not_stop_a_purge() {
                  due TEXT CHECK (due > CURRENT_TIMESTAMP))";
     ben.ok(&["local", table]);
     // This is what the passing of time does to such a row.
-    let other = rusqlite::Connection::open(ben.folder.join("circlestore.db")).unwrap();
+    let other = circlestore::connect_to_plain_file(&ben.folder.join("circlestore.db")).unwrap();
     let overdue = "PRAGMA ignore_check_constraints = ON;
                    INSERT INTO local__reminder (due) VALUES ('2001-01-01')";
     other.execute_batch(overdue).unwrap();

@@ -208,7 +208,7 @@ fn a_migration_that_claims_a_later_edition_loses_and_stops_no_device() {
         "UnsupportedSchema"
     );
     ada.ok(&["migrate", &site.file("known.sql", known)]);
-    let database = rusqlite::Connection::open(ada.folder.join("circlestore.db")).unwrap();
+    let database = circlestore::connect_to_plain_file(&ada.folder.join("circlestore.db")).unwrap();
     database
         .execute(
             "UPDATE circlestore__queue SET task = CAST(replace(task, ?, ?) AS BLOB)",

@@ -19,7 +19,7 @@ use super::{
     folder::Folder,
     import,
     link::Dialer,
-    proxy, rekey, salvage, screen,
+    mending, proxy, rekey, salvage, screen,
 };
 use crate::{
     CopyProgress, Device, Error, FolderKey, Log, LogQuery, Milestone, NewStore, Options,
@@ -283,6 +283,14 @@ impl Device {
     /// The later commits are lost, unless a relay has them. The device goes on as a restored backup does.
     pub fn salvage(path: &Path, key: &FolderKey) -> Result<bool> {
         salvage::salvage(path, key)
+    }
+
+    /// Checks every page of a plain folder, and returns whether some with synced rows were damaged. All rows are then
+    /// hidden until a sync has loaded them again. The outbox stays. Nothing may have a damaged folder open.
+    ///
+    /// It fails as `DatabaseDamaged`, and changes nothing, if the log cannot give back what is damaged.
+    pub fn mend(path: &Path) -> Result<bool> {
+        mending::mend(path)
     }
 
     pub(super) fn synced(self) -> Result<Self> {

@@ -19,7 +19,7 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
-use super::{file_locks, flusher::Flusher, folder::create_private, layout};
+use super::{checksums, file_locks, flusher::Flusher, folder::create_private, layout};
 use crate::{
     DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
     storage::wait_while_busy,
@@ -308,7 +308,7 @@ fn connect_with_log(file: &Path) -> Result<Connection> {
     // It may be opened by a URI.
     file_locks::isolate(file);
     let attempt = |name: &Path| -> Result<Connection> {
-        let connection = connect(name)?;
+        let connection = connect_with(name, checksums::reserve)?;
         crate::prepare_new_database(&connection)?;
         set_journal_mode(&connection, "WAL")?;
         connection.execute_batch("PRAGMA journal_size_limit = 67108864")?;
@@ -357,10 +357,18 @@ fn without_writing_the_index(file: &Path) -> PathBuf {
     format!("file:{escaped}?readonly_shm=1").into()
 }
 
-pub(super) fn connect(file: &Path) -> Result<Connection> {
+/// Opens a plain folder's database as the library does, with its locks and its checksums.
+#[doc(hidden)]
+pub fn connect(file: &Path) -> Result<Connection> {
+    connect_with(file, |_| {})
+}
+
+/// The same, where `prepare` comes before any page is read.
+pub(super) fn connect_with(file: &Path, prepare: fn(&Connection)) -> Result<Connection> {
     file_locks::isolate(file);
-    let mut connection =
-        Connection::open_with_flags(file, OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE)?;
+    let flags = OpenFlags::default() - OpenFlags::SQLITE_OPEN_CREATE;
+    let mut connection = Connection::open_with_flags_and_vfs(file, flags, checksums::vfs())?;
+    prepare(&connection);
     connection.busy_handler(Some(wait_while_busy))?;
     // On Apple's systems an ordinary sync leaves the data in the drive's cache. Others ignore this.
     connection.pragma_update(None, "fullfsync", true)?;

@@ -3,6 +3,8 @@
 
 mod audit;
 mod blocking;
+#[allow(unsafe_code)]
+mod checksums;
 mod chunk_client;
 mod commit_pipe;
 mod commit_signal;
@@ -21,6 +23,7 @@ mod folder;
 mod import;
 mod layout;
 mod link;
+mod mending;
 mod options;
 mod proxy;
 mod rekey;
@@ -37,6 +40,7 @@ pub use self::{
     driver::Interrupt,
     file_locks::locking_descriptors,
     file_transfers::write_whole,
+    files::connect,
     import::CopyProgress,
     options::{Options, SystemEntropy},
 };

@@ -13,9 +13,11 @@ use circlestore_pages::NativeDisk;
 use rusqlite::Connection;
 
 use super::{
+    checksums,
     files::{connect, set_journal_mode},
     folder::create_private,
     layout::{self, DECRYPTED, ENCRYPTED, Files, PAGE_FILE},
+    mending,
     tenancy::Tenancy,
 };
 use crate::{
@@ -29,7 +31,7 @@ use crate::{
 const TRIES_TO_FINISH: usize = 3;
 
 /// A load that had a staging copy makes a new one.
-fn keep_only_database_in_use(files: &Files) -> Result<u64> {
+pub(super) fn keep_only_database_in_use(files: &Files) -> Result<u64> {
     let files = files.shared();
     let (number, _) = open_database(&*files)?;
     for other in files.numbers()?.into_iter().filter(|it| *it != number) {
@@ -45,6 +47,10 @@ fn encrypt(folder: &Path, number: u64, key: &FolderKey) -> Result<()> {
     // This moves the write-ahead log into the file, and deletes it.
     if set_journal_mode(&original, "DELETE")? != "delete" {
         return Err(Error::FolderInUse(folder.into()));
+    }
+    // The page file would take a damaged page for a sound one.
+    if !mending::damaged_tables(&file)?.is_empty() {
+        return Err(circlestore_rows::Error::Damaged("file").into());
     }
     layout::remove_unfinished_copies(folder).map_err(failed)?;
     let switch = || {
@@ -73,7 +79,8 @@ fn decrypt(folder: &Path, number: u64, files: &EncryptedFiles) -> Result<()> {
         layout::note_change_of_key(folder).map_err(failed)?;
         let plain = create_private(&copy).map_err(failed)?;
         files.export(number, BufWriter::new(&plain))?;
-        plain.sync_all().map_err(failed)?;
+        // A page file does not keep up the checksums of a database that was once plain.
+        checksums::stamp_all(&copy).map_err(failed)?;
         require_same_device(&open_database(files)?.1, &connect(&copy)?)?;
         fs::rename(&copy, folder.join(database_name(number))).map_err(failed)?;
         layout::sync_names(folder).map_err(failed)

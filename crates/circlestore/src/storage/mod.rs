@@ -114,6 +114,8 @@ pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
 pub(crate) const WITHHELD: &str = "withheld";
 /// The record by which the app asks the syncer to read the log again.
 pub(crate) const RELOAD_ASKED: &str = "reload asked";
+/// The record that hides the rows, after damage to some, until they have been loaded again.
+pub(crate) const ROWS_DAMAGED: &str = "rows damaged";
 
 /// SQLite visits every cached page at the end of a commit that split one, so a larger cache makes
 /// live writes dearer.
@@ -564,9 +566,11 @@ impl Database {
         self.begin_reading_again(shown.max(self.get(RESTORED_HEAD)?.unwrap_or_default()))
     }
 
-    /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead.
+    /// Whether the rows in view [are older ones](Self::is_reading_again). A reload keeps its former rows in view instead,
+    /// unless those are damaged.
     fn shows_older_rows(&self) -> Result<bool> {
-        Ok(self.is_reading_again()? && self.get(RESTORED_HEAD)? > Some(self.rows_position()?))
+        Ok(self.get::<()>(ROWS_DAMAGED)?.is_some()
+            || self.is_reading_again()? && self.get(RESTORED_HEAD)? > Some(self.rows_position()?))
     }
 
     /// Whether queries wait for a position beyond `head`.

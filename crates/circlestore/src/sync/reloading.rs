@@ -6,7 +6,7 @@
 use super::{Syncer, load::rereading};
 use crate::{
     Result,
-    storage::{Durability, RELOAD_ASKED, Sql},
+    storage::{Durability, RELOAD_ASKED, ROWS_DAMAGED, Sql},
 };
 
 /// The record that is there from when a reload begins until the device is current again.
@@ -37,7 +37,11 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     if !std::mem::take(&mut syncer.may_have_to_reload) {
         return Ok(());
     }
-    let asked = (syncer.device.lock()).read(|it| it.get::<()>(RELOAD_ASKED))?;
+    let is_under_way = syncer.sync_state.rereading.is_some();
+    let asked = syncer.device.lock().read(|it| {
+        let damage = it.get::<()>(ROWS_DAMAGED)?.filter(|()| !is_under_way);
+        Ok(it.get(RELOAD_ASKED)?.or(damage))
+    })?;
     if asked.is_none() {
         return Ok(());
     }

@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     Error, Event, Result,
-    storage::{Database, FORMER_ROWS_AT, Sql, held_over},
+    storage::{Database, FORMER_ROWS_AT, ROWS_DAMAGED, Sql, held_over},
     sync::{
         Syncer,
         connection::phase::EndReason,
@@ -212,6 +212,7 @@ fn replace_rows(syncer: &mut Syncer, shown: Position) -> Result<()> {
     let outcome = syncer.transact(|batch| {
         batch.take_writes_off()?;
         batch.database.rows_mut().purge_all()?;
+        batch.database.forget(ROWS_DAMAGED)?;
         // A key that only a later block needs must not hold up those on disk. That block is sent again.
         batch.database.progress_mut().missing = None;
         let rereading = batch.sync_state.rereading.take();

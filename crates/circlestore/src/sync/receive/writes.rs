@@ -358,6 +358,7 @@ pub(in crate::sync) fn replay_store(batch: &mut ReceiveBatch<'_>) -> Result<()> 
     let shown = batch.database.rows_position()?;
     batch.database.hide_rows_before(shown)?;
     rewind_cursors(batch)?;
+    batch.database.forget(crate::storage::ROWS_DAMAGED)?;
     Ok(batch.database.rows_mut().purge_all()?)
 }
 
