@@ -16,7 +16,7 @@ Whoever finds an open mark, and gets the write lock, overwrites the killed commi
 
 If the disk refuses the overwriting, [the commit takes effect at once](bugs/K22-a-killed-commit-appears-later.md).
 
-**What remains.** The commit stays in doubt until the next transaction after a read that meets a second process which has the write lock,
-and which is then killed or suspended before its own first write. The only alternative is to have reads wait for writers.
+**A read that cannot get the lock.** It must not wait for a live writer, and must not pass a killed one's commit while a second process holds the lock. Writers already hold a shared lock on `commit.lock` while they commit, which tells the two apart.
+If nobody holds that, the read waits for two seconds, and then fails as `CommitInDoubt`.
 
 The simulation has one process for each folder, and cannot show this. `end_to_end/failing_calls.rs` kills a real write in each of its syncs.

@@ -1,6 +1,6 @@
 # K22: a killed commit was absent from a read, and took effect later
 
-Status: partly fixed.
+Status: fixed.
 
 **Found by** reading [the design](../killed-commits.md), which stated both cases.
 
@@ -14,6 +14,4 @@ Status: partly fixed.
 
 **Cost.** On such a disk the commit may not be synced, so a power cut can still take it.
 
-**What is left.** A read can meet a second process that has just got the write lock, and has yet to discard the killed commit. If that process and all others are killed before any begins
-another transaction, the commit appears. Both remedies need the write lock. So the reader would have to wait for its holder, who may be suspended, and reads are promised never to wait for a writer.
-`a_read_does_not_pass_a_killed_commit_while_another_process_has_the_write_lock`, in `storage/killed_commits.rs`, is an expected failure.
+A read that meets a second process with the write lock [fails by name](../killed-commits.md).

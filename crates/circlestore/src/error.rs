@@ -184,6 +184,11 @@ pub enum Error {
          again, make another commit, and then look whether this one is there"
     )]
     CommitInDoubt(#[source] Box<Error>),
+    #[error(
+        "a process was killed during a commit, which may yet take effect, and another has the write lock; try again \
+         once that one has gone on or has ended"
+    )]
+    KilledCommit,
     #[error("{} is open elsewhere; stop everything that uses it, and try again", .0.display())]
     FolderInUse(PathBuf),
     #[error("{} was erased, salvaged or given a new key while this device was dormant; open it again", .0.display())]
@@ -458,7 +463,7 @@ impl Error {
             Self::WrongKey(_) => "WrongKey",
             Self::FolderInUse(_) | Self::ReadIsStale | Self::ChangesQueued => "Busy",
             Self::KeyChangeUnfinished(_) => "KeyChangeUnfinished",
-            Self::CommitInDoubt(_) => "CommitInDoubt",
+            Self::CommitInDoubt(_) | Self::KilledCommit => "CommitInDoubt",
             Self::Damaged(_) | Self::TwoDatabases(_) => "DatabaseDamaged",
             Self::StagingCopyDamaged => "StagingCopyDamaged",
             Self::Io { source, .. }

@@ -20,6 +20,7 @@ use std::{
     time::Duration,
 };
 
+use circlestore_pages::disk::FileLock;
 use circlestore_rows::Entropy;
 use parking_lot::Mutex;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
@@ -98,7 +99,7 @@ impl CommitSignal {
         Ok(Self {
             path: folder.into(),
             folder: File::open(folder)?,
-            register: create_private(&folder.join(REGISTER))?,
+            register: open_register(folder)?,
             own_socket: data_encoding::HEXLOWER.encode(&name) + SOCKET_SUFFIX,
             others: Mutex::default(),
         })
@@ -226,6 +227,11 @@ impl CommitSignal {
     }
 }
 
+/// A file that every folder has, and that SQLite never locks.
+pub(super) fn open_register(folder: &Path) -> io::Result<File> {
+    create_private(&folder.join(REGISTER))
+}
+
 /// Whether a file of this name is the register, or a listener's socket.
 pub(super) fn is_own_name(name: &str) -> bool {
     let is_random = |it: &str| it.len() == 12 && it.bytes().all(|byte| byte.is_ascii_hexdigit());
@@ -299,6 +305,11 @@ impl Drop for ListenerStop {
 impl CommitNews for CommitSignal {
     fn begin_commit(&self) -> Box<dyn Send + '_> {
         Box::new(self.begin())
+    }
+
+    fn is_nobody_committing(&self) -> bool {
+        let register = File::open(self.path.join(REGISTER)).map(FileLock::from);
+        register.is_ok_and(|it| it.try_lock().is_ok())
     }
 }
 

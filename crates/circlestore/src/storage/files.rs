@@ -165,6 +165,9 @@ pub fn database_number(name: &str) -> Option<u64> {
 pub(crate) trait CommitNews: Send + Sync {
     /// Says that a commit begins. Dropping the result says that it is over.
     fn begin_commit(&self) -> Box<dyn Send + '_>;
+
+    /// Whether no process that is alive has a commit under way. It is false if there is no telling.
+    fn is_nobody_committing(&self) -> bool;
 }
 
 /// Whether SQLite can make temporary files in this process. A container may have no folder for them, and on Android

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::SeqCst};
 use rusqlite::{Connection, ffi};
 
 use super::{Database, Durability, Sql, busy};
-use crate::Result;
+use crate::{Error, Result};
 
 /// The size of the index's first region, and three offsets in it: <https://sqlite.org/walformat.html>.
 const REGION_BYTES: i32 = 32 << 10;
@@ -30,7 +30,7 @@ const MARK_AT: usize = 120;
 const BEING_DISCARDED: u64 = 1 << 32;
 const SERIAL_STEP: u64 = 1 << 33;
 
-/// A read waits for about two seconds while another process discards a commit. That one may be suspended.
+/// A read waits for about two seconds for another process to discard a killed commit. That one may be suspended.
 const TRIES: i32 = 4_000;
 
 /// The shared memory of a write-ahead log.
@@ -134,26 +134,33 @@ impl Database {
 
     /// Comes before a transaction. Returns false if a commit may still be open: its writer is alive, or the
     /// disk fails. A failing disk must still be readable.
-    pub(super) fn discard_killed_commit(&mut self) -> bool {
+    ///
+    /// It fails if another handle keeps the write lock, and so keeps this from discarding a killed commit. A read
+    /// would lack that commit, which could still appear.
+    pub(super) fn discard_killed_commit(&mut self) -> Result<bool> {
         for tries in 0..TRIES {
             if !self.has_open_commit() {
-                return true;
+                return Ok(true);
             }
             let (outcome, was_busy) = busy::without_waiting(|| self.overwrite_open_commit());
             if !self.connection().is_autocommit() {
                 let _ = self.connection().execute_batch("ROLLBACK");
             }
             if !was_busy {
-                return outcome
+                return Ok(outcome
                     .inspect_err(|it| self.distrust_log_after(it))
-                    .is_ok();
+                    .is_ok());
             }
+            let is_killed = |mark: u64| {
+                mark & BEING_DISCARDED != 0
+                    || (self.commit_news.as_ref()).is_some_and(|it| it.is_nobody_committing())
+            };
             match self.open_mark() {
-                Some(mark) if mark & BEING_DISCARDED != 0 => busy::pause(tries),
-                mark => return mark.is_none(),
+                Some(mark) if is_killed(mark) => busy::pause(tries),
+                mark => return Ok(mark.is_none()),
             };
         }
-        false
+        Err(Error::KilledCommit)
     }
 
     fn overwrite_open_commit(&mut self) -> Result<()> {
@@ -206,17 +213,22 @@ mod tests {
         (folder, device)
     }
 
-    // Known issue K22.
     #[test]
-    #[should_panic(expected = "the commit is still in doubt")]
     fn a_read_does_not_pass_a_killed_commit_while_another_process_has_the_write_lock() {
         let (folder, device) = device();
         let mut database = device.lock();
         let other = Connection::open(folder.path().join(crate::database_name(0))).unwrap();
         other.execute_batch("BEGIN IMMEDIATE").unwrap();
         database.log_index().unwrap().set_mark();
-        let is_open = database.read(|it| Ok(it.has_open_commit())).unwrap();
-        assert!(!is_open, "the commit is still in doubt");
+        let read = |database: &mut Database| database.read(|it| Ok(it.has_open_commit()));
+        assert_eq!(read(&mut database).unwrap_err().name(), "CommitInDoubt");
+
+        // The same mark is that of a commit under way if its writer is alive.
+        let news = database.commit_news.clone().unwrap();
+        let committing = news.begin_commit();
+        assert!(read(&mut database).unwrap());
+        drop((committing, other));
+        assert!(!read(&mut database).unwrap());
     }
 
     #[test]

@@ -321,7 +321,8 @@ impl Database {
                     return Ok(());
                 }
                 database.abandon();
-                can_discard = database.discard_killed_commit();
+                // The next try waits for the write lock, and so for whoever is discarding it.
+                can_discard = database.discard_killed_commit().unwrap_or(true);
             }
         })
     }
@@ -413,7 +414,7 @@ impl Database {
 
     pub fn begin_read(&mut self) -> Result<()> {
         self.begin(|database| {
-            database.discard_killed_commit();
+            database.discard_killed_commit()?;
             Ok(database.rows.begin_read()?)
         })
     }
@@ -435,7 +436,7 @@ impl Database {
         self.abandon_unfinished();
         // A device gets its user once, so one that has been read stays true.
         if self.version.is_some() && self.progress.user.is_some() && !self.rows.is_outdated() {
-            self.discard_killed_commit();
+            self.discard_killed_commit()?;
             let result = query(&mut self.rows);
             let seen = self.seen_version();
             let has_seen_nothing_new = result.is_ok() && seen.is_some() && seen == self.in_step_at;
