@@ -24,4 +24,5 @@ A Rust function with six unused arguments would have found Apple's, but nothing 
 | macOS on ARM | The C was compiled against Apple's headers, and the Rust type-checked. Never run. |
 | iOS, 32-bit Android | The Rust was type-checked. The C was not compiled. |
 
-**What remains.** A kernel or a file system without such locks, as Linux before 3.15, gets SQLite's ordinary ones. A lock that the other copy takes between our check and our `close` is still dropped.
+**What remains.** On a kernel or a file system without such locks, as Linux before 3.15, a plain folder is refused. One with a key needs none. A lock that the other copy takes between our check and our `close` is still dropped.
+Locking the whole file first would leave it locked by a child of `fork`, and never closing would keep a deleted folder's room.

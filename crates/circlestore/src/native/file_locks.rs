@@ -16,6 +16,7 @@ use std::{
     collections::BTreeSet,
     ffi::{CStr, OsStr, c_char, c_int, c_void},
     fs::{self, File},
+    io,
     os::{
         fd::{AsRawFd, FromRawFd, IntoRawFd},
         unix::{ffi::OsStrExt, fs::MetadataExt},
@@ -45,6 +46,13 @@ pub(super) fn isolate(database: &Path) {
     REPLACED.call_once(replace_system_calls);
     // SQLite resolves the name in the same way.
     FILES.lock().databases.extend(fs::canonicalize(database));
+}
+
+/// Passes if this file's system has the locks that [`isolate`] needs. Elsewhere nothing could keep another SQLite
+/// in this process from deleting a write-ahead log that holds commits.
+pub(super) fn require_isolation(file: &File) -> io::Result<()> {
+    let why = "this system has no open file description locks, so a folder needs a key";
+    (is_locked(file.as_raw_fd()).map(drop)).ok_or(io::Error::new(io::ErrorKind::Unsupported, why))
 }
 
 /// The descriptors by which this process locks devices' files, for a child of `fork` to let go of. It would otherwise
@@ -211,18 +219,20 @@ mod tests {
         assert!(lock_as_the_process(&theirs, libc::F_WRLCK));
     }
 
-    // Known issue K23. On such a system no database is isolated.
+    #[cfg(target_os = "linux")]
     #[test]
-    #[should_panic(expected = "it could delete the log")]
-    fn another_sqlite_does_not_take_itself_for_the_last_user_where_only_processes_have_locks() {
-        let folder = tempfile::tempdir().unwrap();
-        let path = folder.path().join("app.db");
-        let _connection = connect(&path);
-        let theirs = File::options().write(true).open(&path).unwrap();
-        assert!(
-            !lock_as_the_process(&theirs, libc::F_WRLCK),
-            "it could delete the log"
-        );
+    fn a_system_that_refuses_a_lock_of_a_description_is_refused() {
+        use std::os::unix::fs::OpenOptionsExt;
+
+        let (_folder, path, file) = database();
+        require_isolation(&file).unwrap();
+        // Such a descriptor takes no command about locks.
+        let lockless = File::options()
+            .read(true)
+            .custom_flags(libc::O_PATH)
+            .open(path);
+        let refusal = require_isolation(&lockless.unwrap()).unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::Unsupported);
     }
 
     #[test]

@@ -20,8 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{
-    CommitSignal, Options, commit_watcher::OutboxNews, layout, screen::Screen, spare_room,
-    tenancy::Tenancy,
+    CommitSignal, Options, commit_signal, commit_watcher::OutboxNews, file_locks, layout,
+    screen::Screen, spare_room, tenancy::Tenancy,
 };
 use crate::{Device, Error, Result, Storage, api::enrolment::OtherSyncer};
 
@@ -89,6 +89,10 @@ impl Folder {
         };
         spare_room::release_if_needed(path);
         let tenancy = Tenancy::shared(path)?.into();
+        if options.key.is_none() && !layout::has_page_file(path)? {
+            let probe = commit_signal::open_register(path).map_err(failed)?;
+            file_locks::require_isolation(&probe).map_err(failed)?;
+        }
         let files = layout::Files::open(path, options.key.as_ref())?;
         Ok(Self {
             path: path.into(),
