@@ -24,6 +24,7 @@ pub enum Command {
     },
     Status,
     Devices,
+    SyncedAt,
     Relays,
     SetRelays {
         relays: Vec<String>,

@@ -79,6 +79,10 @@ pub enum Notice {
         from: u64,
         to: u64,
     },
+    Synced {
+        at: u64,
+    },
+    Resting,
     Trouble {
         failure: Failure,
     },
@@ -178,6 +182,8 @@ impl Notice {
             Event::Trouble(error) => Self::Trouble {
                 failure: error.as_ref().into(),
             },
+            Event::Synced { unix_ms } => Self::Synced { at: *unix_ms },
+            Event::Resting => Self::Resting,
             Event::CommittedElsewhere => Self::CommittedElsewhere,
             Event::Connected => Connection::Connected.into(),
             Event::Disconnected(error) => Self::disconnected(error.as_ref().into()),

@@ -33,6 +33,8 @@ pub enum Reply {
     Files(Vec<FileStatus>),
     FilePart(FilePart),
     Position(u64),
+    /// In Unix milliseconds.
+    Time(Option<u64>),
     /// Base64 in JSON.
     Bytes(#[serde(serialize_with = "write_bytes")] Vec<u8>),
 }

@@ -263,6 +263,7 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         Command::HasJoinedDespite { failure } => Reply::Flag(device.has_joined_despite(&failure)?),
         Command::Status => Reply::Status(device.status()?.into()),
         Command::Devices => Reply::Devices(device.devices()?.into_iter().map(Into::into).collect()),
+        Command::SyncedAt => Reply::Time(device.synced_at()?),
         Command::Relays => Reply::Texts(device.relays()?),
         Command::SetRelays { relays } => device.set_relays(&relays).map(|()| Reply::Nothing)?,
         Command::Query { sql, parameters } => Reply::Rows(device.query(&sql, &parameters)?.into()),

@@ -439,6 +439,11 @@ impl Core {
         self.queue.run(Command::ExportBytes).await
     }
 
+    /// A time, in milliseconds since 1970, by which this device had all that a relay had saved, if it ever has.
+    pub async fn synced_at(&self) -> Result<Option<u64>> {
+        self.queue.run(Command::SyncedAt).await
+    }
+
     /// The relays that this device tries, in turn.
     pub async fn relays(&self) -> Result<Vec<String>> {
         self.queue.run(Command::Relays).await

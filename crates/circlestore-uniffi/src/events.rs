@@ -162,6 +162,8 @@ impl NoticeListeners {
             Notice::WatchFailed { watch, failure } => {
                 return self.watches.deliver(&watch, Err(failure.into()));
             }
+            // These SDKs ask `synced_at`.
+            Notice::Synced { .. } | Notice::Resting => return,
             Notice::CommittedElsewhere => return self.commits_elsewhere.send_replace(()),
             Notice::Connection { state, failure } => {
                 self.connection.send_replace(state);

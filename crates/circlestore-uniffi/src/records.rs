@@ -168,6 +168,7 @@ macro_rules! replies {
 replies! {
     (): Reply::Nothing => (),
     u64: Reply::Position(position) => position,
+    Option<u64>: Reply::Time(time) => time,
     Vec<u8>: Reply::Bytes(bytes) => bytes,
     bool: Reply::Flag(flag) => flag,
     String: Reply::Id(id) => id,

@@ -123,6 +123,14 @@ pub enum Event {
     CommittedElsewhere,
     /// A relay has welcomed the device.
     Connected,
+    /// The device has all that a relay had saved by this time, which is the new [`crate::Device::synced_at`]. It comes at
+    /// most once a second.
+    Synced {
+        /// By the device's clock.
+        unix_ms: u64,
+    },
+    /// The device is off screen, and is sent no writes until the next `Connected`.
+    Resting,
     /// The connection failed or ended. A device that is following tries again by itself.
     Disconnected(Arc<Error>),
 }
@@ -184,7 +192,7 @@ impl Event {
             Self::Trouble(error) => {
                 tracing::warn!(error = error.name(), "syncing works around a problem")
             }
-            Self::CommittedElsewhere => {}
+            Self::CommittedElsewhere | Self::Synced { .. } | Self::Resting => {}
             Self::Connected => tracing::info!("a relay has welcomed the device"),
             Self::Disconnected(error) => {
                 // Other errors' messages can quote SQL.

@@ -346,6 +346,7 @@ class Device:
     roster_log = _as_it_is(core.Core.roster_log)
     export_bytes = _as_it_is(core.Core.export_bytes)
     status = _as_it_is(core.Core.status)
+    synced_at = _as_it_is(core.Core.synced_at)
     relays = _as_it_is(core.Core.relays)
     set_relays = _as_it_is(core.Core.set_relays)
     set_online = _as_it_is(core.Core.set_online)

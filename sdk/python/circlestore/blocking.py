@@ -259,6 +259,7 @@ class Device:
     export = _blocking(aio.Device.export)
     export_bytes = _blocking(aio.Device.export_bytes)
     status = _blocking(aio.Device.status)
+    synced_at = _blocking(aio.Device.synced_at)
     relays = _blocking(aio.Device.relays)
     set_relays = _blocking(aio.Device.set_relays)
     set_online = _blocking(aio.Device.set_online)

@@ -484,6 +484,11 @@ export class Device {
     return fromBase64(await this.#run("exportBytes"));
   }
 
+  /** A time, in ms since 1970, by which this device had all that a relay had saved. Null if it never has. */
+  syncedAt(): Promise<number | null> {
+    return this.#run("syncedAt");
+  }
+
   /** The relays that this device tries, in turn. */
   relays(): Promise<string[]> {
     return this.#run("relays");

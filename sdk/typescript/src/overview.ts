@@ -13,9 +13,9 @@ export interface SyncStatus {
   unsaved: number | null;
   /** Whether the browser may delete the device, and those with it. Null until that is known. */
   isEvictable: boolean | null;
-  /** Whether it is connected, and has read all that the relay has told it of. */
+  /** Whether the relay is sending it every write, and it has read all that it has been told of. Not while it rests off screen. */
   isCurrent: boolean;
-  /** When it last became current or stopped being so, in ms since 1970. Null if it has not been since it was opened. */
+  /** As `syncedAt()`: a time by which it had all that a relay had saved, in ms since 1970. Null if it never has. */
   lastSyncedAt: number | null;
 }
 
@@ -68,14 +68,16 @@ export function standingAfter(before: Standing, event: DeviceEvent): Standing {
   if ((event.type === "progress" || event.type === "loading") && event.audience === "store") {
     const isCurrent =
       before.connection === "connected" && event.type === "progress" && event.position >= event.head;
-    return isCurrent === before.isCurrent ? before : { ...before, isCurrent, lastSyncedAt: Date.now() };
+    return isCurrent === before.isCurrent ? before : { ...before, isCurrent };
   }
+  if (event.type === "synced") return { ...before, lastSyncedAt: event.at };
+  if (event.type === "resting") return { ...before, isCurrent: false };
   if (event.type !== "connection") return before;
   return {
     connection: event.state,
     error: event.error ?? (event.state === "connecting" ? before.error : null),
     isCurrent: false,
-    lastSyncedAt: before.isCurrent ? Date.now() : before.lastSyncedAt,
+    lastSyncedAt: before.lastSyncedAt,
   };
 }
 
@@ -90,8 +92,18 @@ export function withStanding(device: Device, standing: () => Standing, host: Hos
 export function watchSyncStatus(device: Device, onStatus: (status: SyncStatus) => void): Unsubscribe {
   const { standing, host }: { standing(): Standing; host: Host } = Reflect.get(device, STANDING);
   let [shown, unsaved]: [Standing, number | null] = [standing(), null];
-  const show = (failure?: { error: CirclestoreError }) =>
-    onStatus({ ...(shown = standing()), ...failure, unsaved, isEvictable: host.isEvictable ?? false });
+  /** The folder's record, which stands until the device has synced again. */
+  let stored: number | null = null;
+  // Calls are answered in order, so this comes before the first count.
+  device.syncedAt().then(
+    (at) => (stored = at),
+    () => {},
+  );
+  const show = (failure?: { error: CirclestoreError }) => {
+    shown = standing();
+    const lastSyncedAt = shown.lastSyncedAt ?? stored;
+    onStatus({ ...shown, ...failure, lastSyncedAt, unsaved, isEvictable: host.isEvictable ?? false });
+  };
   const unsubscribe = device.subscribe(() => standing() !== shown && show());
   const unwatch = device.watch<{ items: number }>(
     "SELECT count(*) AS items FROM circlestore_outbox WHERE state = 'pending'",

@@ -149,6 +149,10 @@ export type DeviceEvent =
   | { type: "trouble"; error: CirclestoreError }
   /** A line of the diagnostic log, if `logLevel` asked for that. It never holds a row or a key. */
   | { type: "logged"; level: LogLevel; line: string }
+  /** The device has all that a relay had saved by this time, in ms since 1970. It comes at most once a second. */
+  | { type: "synced"; at: number }
+  /** The device is off screen, and is sent no writes until it next catches up. */
+  | { type: "resting" }
   /** The connection changed. `error` says why it was lost. */
   | { type: "connection"; state: Connection; error: CirclestoreError | null };
 

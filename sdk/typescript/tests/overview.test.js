@@ -71,6 +71,24 @@ for (const [name, start] of Object.entries({ Node: inNode, Chromium: inBrowser }
       assert.deepEqual(said, Array(2).fill(name === "Chromium"));
     });
 
+    test("a device that rests off screen is not current, and claims no sync after a write that it lacks", async () => {
+      await place.run(adaAndBo, newStore(relay));
+      const [status, savedAt, syncedAt] = await place.run(async ({ sdk, ada, bo }) => {
+        const until = (holds) =>
+          new Promise((resolve) => {
+            const stop = sdk.watchSyncStatus(bo, (status) => holds(status) && (stop(), resolve(status)));
+          });
+        await bo.sync();
+        await bo.setOnScreen(false);
+        await until((it) => !it.isCurrent);
+        await ada.saved((await ada.execute("UPDATE supply SET qty = 1")).write);
+        const savedAt = Date.now();
+        await bo.setOnline(false);
+        return [await until((it) => it.connection === "offline"), savedAt, await bo.syncedAt()];
+      });
+      assert.ok(0 < status.lastSyncedAt && status.lastSyncedAt <= syncedAt && syncedAt < savedAt);
+    });
+
     test("a live query skips states inside a burst of writes, and shows its end even if the last one fails", async () => {
       await place.run(adaAndBo, newStore(relay));
       const shown = await place.run(async ({ bo }) => {

@@ -53,6 +53,8 @@ pub(crate) struct DeviceInner {
     pub waiting_commits: WaitingCommits,
     /// The file of each [`crate::FileFetch`] that is alive.
     pub files_being_read: Mutex<Vec<circlestore_protocol::file::FileId>>,
+    /// The folder's record of it can be a minute older.
+    pub synced_at: Mutex<Option<u64>>,
     pub store: StoreId,
     /// It is replaced when the device turns out to be a copy.
     identity: Mutex<Arc<Identity>>,
@@ -76,6 +78,7 @@ impl Device {
             database: SharedDatabase::new(database),
             waiting_commits: WaitingCommits::default(),
             files_being_read: Mutex::default(),
+            synced_at: Mutex::default(),
             store: settings.store,
             identity: Mutex::new(settings.seed.identity().into()),
             entropy,

@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
 use crate::{
     AudienceState, Device, ItemState, OutboxItem, Result,
-    storage::{Database, Sql, outbox, questioned, rebase, suspension},
+    storage::{Database, SYNCED_AT, Sql, outbox, questioned, rebase, suspension},
 };
 
 /// One audience on one device.
@@ -89,6 +89,13 @@ impl Device {
             }
             Ok(status)
         })
+    }
+
+    /// A time, in Unix milliseconds of this device's clock, by which it had all that a relay had saved. It is the latest
+    /// that is known, and can be a minute too early. `None` if the device has never been that far.
+    pub fn synced_at(&self) -> Result<Option<u64>> {
+        let saved = self.lock().read(|it| it.get(SYNCED_AT))?;
+        Ok(saved.max(*self.0.synced_at.lock()))
     }
 
     /// The audiences in view whose confirmed rows no longer match their digests, because the file

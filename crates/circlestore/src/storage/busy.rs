@@ -38,7 +38,7 @@ pub(crate) fn wait_while_busy(tries: i32) -> bool {
 
 /// Has `work` fail at once where it would have waited, and says whether that happened. A connection that
 /// the app has brought keeps its own handler.
-pub(super) fn without_waiting<T>(work: impl FnOnce() -> T) -> (T, bool) {
+pub(crate) fn without_waiting<T>(work: impl FnOnce() -> T) -> (T, bool) {
     let outer = WAS_BUSY.replace(Some(false));
     let value = work();
     (value, WAS_BUSY.replace(outer) == Some(true))

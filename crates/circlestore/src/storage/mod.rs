@@ -112,6 +112,8 @@ const RESTORED_HEAD: &str = "restored head";
 pub(crate) const FORMER_ROWS_AT: &str = "former rows at";
 /// See [`Database::withheld`].
 pub(crate) const WITHHELD: &str = "withheld";
+/// See [`crate::Device::synced_at`].
+pub(crate) const SYNCED_AT: &str = "synced at";
 /// The record by which the app asks the syncer to read the log again.
 pub(crate) const RELOAD_ASKED: &str = "reload asked";
 /// The record that hides the rows, after damage to some, until they have been loaded again.

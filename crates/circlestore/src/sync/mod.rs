@@ -22,6 +22,7 @@ mod body;
 mod connection;
 mod copies;
 mod files;
+mod freshness;
 mod legacy_restarts;
 mod load;
 mod merger;
@@ -58,6 +59,7 @@ use self::{
     },
     copies::hidden_circles,
     files::{FileContext, FileTransfers},
+    freshness::Freshness,
     load::{continuation, last_verdicts, loader::Loader, rereading, size::SizeRule, tails},
     merger::Merger,
     publish::export,
@@ -153,6 +155,7 @@ pub struct Syncer {
     wipe_pause_ms: u64,
     /// Until when a scrub that is owed waits for the outbox.
     scrub_waits_until: Option<u64>,
+    freshness: Freshness,
     loader: Loader,
     merger: Merger,
     shrinker: Shrinker,
@@ -188,6 +191,7 @@ impl Syncer {
             wipe_again_at: 0,
             wipe_pause_ms: 0,
             scrub_waits_until: None,
+            freshness: Freshness::default(),
             loader: Loader::default(),
             merger: Merger::default(),
             shrinker: Shrinker::default(),
@@ -284,8 +288,19 @@ impl Syncer {
             && (is_behind || self.lacks_a_roster_change() || self.delays_a_removal()?)
         {
             self.greet_again()?;
+        } else if is_following && self.has_all_rows() {
+            self.freshness.note_level(&self.device);
         }
         Ok(())
+    }
+
+    /// Whether every audience is as far as the relay has said that the log goes.
+    fn has_all_rows(&self) -> bool {
+        let state = &self.sync_state;
+        self.is_level()
+            && !(state.revoked || state.is_loading())
+            && state.loading.is_empty()
+            && state.missing_keys().next().is_none()
     }
 
     /// Ends the session of a device that has read its suspension, before it gives up what it can no longer send.
@@ -337,6 +352,7 @@ impl Syncer {
     /// What to send. Call it after [`Self::handle`], after a local commit, and at
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
+        self.freshness.note_waiting(&self.device);
         self.finish_purges(now_ms)?;
         self.end_if_suspended()?;
         self.end_rest_if_due(now_ms)?;
@@ -903,6 +919,7 @@ impl Syncer {
         self.session.outgoing.push(ToRelay::Rest(position));
         self.pocket
             .rest(now_ms, last_item, &mut self.device.random());
+        self.device.0.listeners.tell(Event::Resting);
         Ok(())
     }
 

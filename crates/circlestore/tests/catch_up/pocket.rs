@@ -12,9 +12,10 @@ fn patients(device: &Device) -> usize {
 }
 
 fn put_away(agency: &Agency, device: &Device) -> Following {
-    let following = device.follow();
+    let (following, watch) = (device.follow(), Watch::on(device));
     sync(device);
     device.set_on_screen(false);
+    watch.wait_for(|it| matches!(it, Event::Resting));
     await_resting(agency, 1);
     following
 }
@@ -106,4 +107,23 @@ fn it_stays_live_while_another_process_follows_its_folder_on_screen() {
     drop(following);
     agency.admit(3..6);
     eventually(|| patients(&window) == 6);
+}
+
+#[test]
+fn its_time_of_syncing_stays_before_the_writes_that_it_lacks_and_outlasts_a_restart() {
+    use circlestore::{Entropy, SystemEntropy};
+
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    let following = put_away(&agency, &ben);
+    let rested_at = SystemEntropy.unix_ms();
+    agency.admit(0..3);
+    drop(following);
+    for device in [&ben, &agency.open_again("Ben")] {
+        assert_eq!(patients(device), 0);
+        assert!(device.synced_at().unwrap().unwrap() <= rested_at);
+    }
+    let asked_at = SystemEntropy.unix_ms();
+    sync(&ben);
+    assert!(ben.synced_at().unwrap() >= Some(asked_at));
 }

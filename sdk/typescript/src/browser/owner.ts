@@ -15,6 +15,7 @@ import { Socket } from "./socket.js";
 const ROLLBACK = JSON.stringify({ command: "rollback" });
 const HARMLESS = JSON.stringify({ command: "identity" });
 const PROGRESS_NOTICE = '{"type":"progress","audience":"store"';
+const RESTING_NOTICE = '{"type":"resting"}';
 const CONNECTION_NOTICE = '{"type":"connection"';
 const CLEARED_NOTICE = JSON.stringify({ type: "trouble", failure: CLEARED });
 /** These change nothing, so they need no receipt. */
@@ -24,6 +25,7 @@ const READS = new Set([
   "unwatch",
   "status",
   "identity",
+  "syncedAt",
   "relays",
   "outboxItem",
   "exportBytes",
@@ -90,7 +92,7 @@ export class Owner {
     },
     tell: (watch: string | undefined, notice: string) => {
       if (notice.startsWith(CONNECTION_NOTICE)) this.#standing = [notice];
-      if (notice.startsWith(PROGRESS_NOTICE)) this.#standing[1] = notice;
+      if (notice.startsWith(PROGRESS_NOTICE) || notice === RESTING_NOTICE) this.#standing[1] = notice;
       for (const caller of this.#callers.values()) {
         if (watch === undefined ? caller.isAttached : caller.watches.has(watch)) caller.tell({ notice });
       }

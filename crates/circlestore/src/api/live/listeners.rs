@@ -52,7 +52,6 @@ impl Listeners {
     }
 
     /// Tells of something that is no commit's doing.
-    #[cfg(feature = "native")]
     pub fn tell(&self, event: Event) {
         self.queue([event]);
         self.deliver();
