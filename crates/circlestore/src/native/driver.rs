@@ -157,7 +157,7 @@ impl<'a> Driver<'a> {
         let url = &dialer.relays[rotation.relay()];
         let first_dial = dialer.dial(url, rotation.greeting_patience());
         let first_dial = Some(tokio::spawn(first_dial));
-        let reading = device.clone();
+        let (reading, requests) = (device.clone(), SyncRequests::new(device));
         let mut syncer = beside_the_runtime(move || Syncer::new(&reading)).await?;
         if let Some(interval) = folder.options.catch_up_every {
             syncer.set_catch_up_interval(interval);
@@ -175,7 +175,7 @@ impl<'a> Driver<'a> {
             relays,
             dialer,
             doorbell: folder.listen(),
-            requests: SyncRequests::new(device),
+            requests,
             rounds: SyncRounds::default(),
             once,
             started: Instant::now(),
@@ -237,6 +237,10 @@ impl<'a> Driver<'a> {
             }
             self.out_of_touch = Some((since, error));
         } else {
+            // A relay drops a device that has been too busy to read, and that shows nothing until it has dialled again.
+            if let (Error::RelayUnreachable(why), false) = (&error, was_welcome) {
+                self.requests.note_reach(Some(why));
+            }
             self.device
                 .0
                 .listeners
@@ -370,6 +374,9 @@ impl<'a> Driver<'a> {
         let standing = self.syncer.standing();
         let is_served = self.syncer.is_served();
         self.rotation.observe(&self.syncer);
+        if is_served {
+            self.requests.note_reach(None);
+        }
         if is_served && self.out_of_touch.take().is_some() {
             self.requests.in_touch();
         }

@@ -19,6 +19,8 @@ const REQUEST: &str = "sync request";
 const REPORT: &str = "sync report";
 /// The last request that has succeeded while a later one was still waiting.
 const SUCCEEDED: &str = "sync succeeded";
+/// Why the thread that syncs cannot reach a relay, until it has.
+const OUT_OF_TOUCH: &str = "sync is out of touch";
 /// How long a request makes a device that is off screen keep trying to connect.
 const FRESH: Duration = Duration::from_secs(60);
 /// A waiter has to look for itself, since a process that is killed frees the lock and tells nobody.
@@ -73,6 +75,10 @@ pub(super) fn lock_or_wait<'a>(
     folder.ring();
     let asked_at = Instant::now();
     let mut in_touch_at = asked_at;
+    let mut life = SignsOfLife {
+        seen_at: asked_at,
+        write_mark: device.lock().write_mark(),
+    };
     loop {
         // The pauses grow with the wait, so they add at most a fiftieth to it.
         std::thread::sleep((asked_at.elapsed() / 50).clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
@@ -80,6 +86,7 @@ pub(super) fn lock_or_wait<'a>(
             return Ok(None);
         }
         let report: Option<(u64, RequestOutcome)> = device.lock_current()?.get(REPORT)?;
+        let out_of_touch = device.lock_current()?.get(OUT_OF_TOUCH)?;
         let trouble = match report
             .filter(|(answered, _)| *answered >= request)
             .map(|(_, outcome)| outcome)
@@ -96,9 +103,15 @@ pub(super) fn lock_or_wait<'a>(
                     .unwrap_or("StorageFailed");
                 Error::InFollower { name, message }
             }
-            None => Error::RelayUnreachable(
-                "the process that syncs this folder has no connection".into(),
-            ),
+            None => match out_of_touch {
+                Some(why) => Error::RelayUnreachable(why),
+                // It has yet to see the request, as in a long migration. That says nothing about the relay.
+                None if limit.deadline.is_some() || life.goes_on(device, folder, limit)? => {
+                    in_touch_at = Instant::now();
+                    Error::SyncTimeout
+                }
+                None => return Err(Error::SyncTimeout),
+            },
         };
         if let Some(lock) = folder.try_lock()? {
             return Ok(Some(lock));
@@ -112,6 +125,27 @@ pub(super) fn lock_or_wait<'a>(
     }
 }
 
+/// Tells a thread that syncs, and is too busy to answer, from one whose process has been suspended.
+struct SignsOfLife {
+    seen_at: Instant,
+    write_mark: Option<u64>,
+}
+
+impl SignsOfLife {
+    fn goes_on(&mut self, device: &Device, folder: &Folder, limit: Limit) -> Result<bool> {
+        if folder.tenancy.is_syncing() || !limit.has_run_out(self.seen_at) {
+            return Ok(true);
+        }
+        // One that is at work writes, so this waits for the end of its transaction.
+        let mark = (device.lock()).write(Durability::Recomputable, |it| Ok(it.write_mark()));
+        self.seen_at = Instant::now();
+        match mark {
+            Err(error) if error.name() == "Busy" => Ok(true),
+            mark => mark.map(|it| it != std::mem::replace(&mut self.write_mark, it)),
+        }
+    }
+}
+
 /// The requests, as the thread that syncs sees them.
 pub(super) struct SyncRequests<'a> {
     device: &'a Device,
@@ -119,15 +153,36 @@ pub(super) struct SyncRequests<'a> {
     asked_at: Instant,
     /// What the latest request has been told, until that is final.
     told: Option<Option<RequestOutcome>>,
+    /// Whether the folder says so.
+    is_out_of_touch: bool,
 }
 
 impl<'a> SyncRequests<'a> {
     pub fn new(device: &'a Device) -> Self {
-        Self {
+        let mut requests = Self {
             device,
             latest: 0,
             asked_at: Instant::now(),
             told: None,
+            is_out_of_touch: (device.lock().read(|it| it.get::<String>(OUT_OF_TOUCH)))
+                .is_ok_and(|it| it.is_some()),
+        };
+        // That was an earlier thread's.
+        requests.note_reach(None);
+        requests
+    }
+
+    /// Says why no relay can be reached, or that one can. A request that comes during a pause is seen only after it.
+    pub fn note_reach(&mut self, failure: Option<&str>) {
+        if self.is_out_of_touch != failure.is_some() {
+            let noted = self
+                .device
+                .lock()
+                .write(Durability::Recomputable, |it| match failure {
+                    Some(why) => it.put(OUT_OF_TOUCH, &why),
+                    None => it.forget(OUT_OF_TOUCH),
+                });
+            self.is_out_of_touch ^= noted.is_ok();
         }
     }
 

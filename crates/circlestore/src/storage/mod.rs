@@ -421,6 +421,12 @@ impl Database {
         })
     }
 
+    /// Differs after any process has written to the files, where they can tell.
+    #[cfg(feature = "native")]
+    pub fn write_mark(&self) -> Option<u64> {
+        self.files.as_ref()?.write_mark(self.number)
+    }
+
     /// Differs after any commit that this connection has made or seen.
     pub fn seen_version(&self) -> Option<(u64, u32)> {
         self.rows.seen_version().map(|it| (self.connections, it))

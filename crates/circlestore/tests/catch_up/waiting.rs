@@ -88,3 +88,21 @@ fn a_stale_read_is_noticed_although_the_connection_was_replaced_while_its_write_
         });
     }
 }
+
+#[test]
+fn a_sync_outwaits_a_follower_that_is_too_busy_to_answer() {
+    let agency = Agency::new();
+    let ben = agency.hire("Ben");
+    let _following = ben.follow();
+    sync(&ben);
+    let (began, has_begun) = std::sync::mpsc::channel();
+    let _busy = ben.subscribe(move |event| {
+        if matches!(event, circlestore::Event::Decided { .. }) && began.send(()).is_ok() {
+            thread::sleep(circlestore::Rotation::SYNC_PATIENCE + Duration::from_secs(2));
+        }
+    });
+    agency.admit(0..1);
+    has_begun.recv().unwrap();
+    drop(has_begun);
+    ben.sync(None).unwrap();
+}
