@@ -40,3 +40,12 @@ The first now gains nobody anything, and the others are refused. [Two admins' fi
 | a day: 50 invited, 50 revoked, 424 added and 424 removed | 2.0, 2.5, 2.8 | 5 |
 
 In a profile, about half of the first run was one thread making a pass and two wraps for each of 48,000 memberships. Building [a run](roster-changes.md) on all cores would be the next step.
+
+## Invites in the roster
+
+Only a folder recorded that an invite had been revoked, or that its holder had been listed by her user id. A new laptop therefore renewed a revoked invite, and left a leaver in.
+From format 9 the store's roster keeps both marks. A snapshot also keeps the epoch that seals the name of each invite that was never used, since a mark is of no use without the directory's id in that name.
+The folder's record stays for what happened in earlier formats, and for an operator who is no admin.
+
+A renewed invite changes its holder's user id, and a run now says so. The id is a hash of the invite's keys, which is what stops an admin who has not seen the code from claiming the circles that wait for its holder.
+A second invite under the same id would give that up, and renewing the same keys would revive a code that may have leaked.

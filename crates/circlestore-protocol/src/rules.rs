@@ -113,6 +113,8 @@ rules! {
     managers_can_be_demoted: EIGHT,
     /// The roster records that a staff directory has listed a user whom none has enrolled.
     listings_are_logged: EIGHT,
+    /// The roster records that an invite was listed or revoked, and keeps the key to the name in one that was never used.
+    invites_are_marked: NINE,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

@@ -1,6 +1,6 @@
 //! What a run prints.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::staff::{CircleRemark, Listing, Plan, Remark, Summary};
 use serde_json::json;
@@ -21,6 +21,8 @@ pub struct Report<'a> {
     /// Each person's id, with the pass that she needs.
     pub passes: Vec<(String, String)>,
     pub warnings: Vec<String>,
+    /// The user ids of earlier invites, by the ids of the people who are invited again.
+    former_users: BTreeMap<String, String>,
 }
 
 impl<'a> Report<'a> {
@@ -31,6 +33,7 @@ impl<'a> Report<'a> {
             invited: Vec::new(),
             passes: Vec::new(),
             warnings: Vec::new(),
+            former_users: BTreeMap::new(),
         };
         report.warn_of(plan);
         report
@@ -48,6 +51,11 @@ impl<'a> Report<'a> {
                 .map_or("A leaver", String::as_str);
             format!("{name} ({id}) {}.", about_person(it))
         });
+        for (id, remark) in &plan.remarks {
+            if let Remark::HadUserId(user) = remark {
+                self.former_users.insert(id.clone(), user.to_string());
+            }
+        }
         let known = BTreeSet::from_iter(self.warnings.clone());
         (self.warnings).extend(circles.chain(people).filter(|it| !known.contains(it)));
     }
@@ -74,7 +82,7 @@ impl<'a> Report<'a> {
             return output.json(&json!({
                 "invited": Vec::from_iter(invited), "created": created, "added": added, "changed": changed,
                 "removed": removed, "revoked": revoked, "leavers": leavers, "warnings": self.warnings,
-                "reinstated": reinstated, "passes": Vec::from_iter(passes),
+                "reinstated": reinstated, "passes": Vec::from_iter(passes), "former_users": self.former_users,
             }));
         }
         if !self.invited.is_empty() || !self.passes.is_empty() {
@@ -125,6 +133,9 @@ fn about_person(remark: &Remark) -> String {
         ),
         Remark::Namesake(user) => format!(
             "is invited, although the user {user} has that name. If they are one person, use that as her id"
+        ),
+        Remark::HadUserId(user) => format!(
+            "gets a new user id with her new invite. If any rows name her as {user}, update them to the id in circlestore_codes"
         ),
         Remark::Revoked(user) => format!(
             "has no device, and is put in no circle. To bring her back: circlestore invite --replace {user}"

@@ -434,9 +434,7 @@ fn another_admins_device_shuts_out_a_leaver_who_was_listed_by_her_user_id_in_no_
     guest.sync();
 }
 
-// Known issue mended-7.
 #[test]
-#[should_panic(expected = "the leaver stays in")]
 fn another_device_shuts_out_a_leaver_who_was_listed_by_her_user_id_only_before_she_joined() {
     let agency = Agency::new();
     let code = agency.ada.ok(&["invite", "Zed"]);

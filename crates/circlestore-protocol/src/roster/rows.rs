@@ -60,6 +60,7 @@ enum Key {
     Migrations,
     Holds(Audience),
     Suspensions,
+    InviteMarks(UserId),
 }
 
 impl Key {
@@ -110,6 +111,7 @@ impl Rosters {
             Key::Suspensions => Some(&store.consent.suspensions)
                 .filter(|it| !it.is_empty())
                 .map(encode),
+            Key::InviteMarks(user) => store.invite_marks.get(&user).map(encode),
             Key::Member(circle, user) => self.circle(circle)?.members.get(&user).map(encode),
             Key::Epoch(audience, epoch) => self
                 .epochs(audience)?
@@ -146,6 +148,7 @@ impl Rosters {
         let mut keys = Vec::from_iter(store.users().map(|(user, _)| Key::User(user)));
         keys.extend(store.principals().map(|(id, _)| Key::Principal(id)));
         keys.extend(store.unused.iter().copied().map(Key::UnusedCode));
+        keys.extend(store.invite_marks.keys().copied().map(Key::InviteMarks));
         keys.extend(store.keepers.iter().copied().map(Key::Keeper));
         keys.extend(store.admins.iter().copied().map(Key::Admin));
         keys.extend((store.consent != Consent::default()).then_some(Key::Consent));
@@ -243,13 +246,15 @@ impl Rosters {
                 keys.push(Key::Migrations)
             }
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
+            Change::Store(StoreChange::Grant { user, .. }) => keys.push(Key::InviteMarks(*user)),
+            Change::Store(StoreChange::Revoke { users, .. }) => {
+                keys.extend(users.iter().copied().map(Key::InviteMarks))
+            }
             Change::Store(
                 StoreChange::Found { .. }
                 | StoreChange::Invite { .. }
                 | StoreChange::Join { .. }
                 | StoreChange::Copy { .. }
-                | StoreChange::Revoke { .. }
-                | StoreChange::Grant { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Confirm(_)
@@ -372,6 +377,7 @@ impl RosterLoader {
             Key::Migrations => store.migrations = decode(value)?,
             Key::Holds(audience) => self.record(audience)?.holds = decode(value)?,
             Key::Suspensions => store.consent.suspensions = decode(value)?,
+            Key::InviteMarks(user) => drop(store.invite_marks.insert(user, decode(value)?)),
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

@@ -8,7 +8,10 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{Device, Entropy, Invitation, SystemEntropy, UserId, staff::Listing};
+use circlestore::{
+    Device, Entropy, Invitation, SystemEntropy, UserId,
+    staff::{Listing, Remark},
+};
 use rusqlite::Connection;
 
 use crate::{
@@ -36,11 +39,9 @@ fn a_revoked_invite_is_not_renewed_although_no_run_came_before_it_expired() {
     assert_eq!(renewed(false), [("Dan".into(), "Dan".into())]);
 }
 
-// Known issue uninvited-1.
 #[test]
-#[should_panic(expected = "a revoked invite is renewed")]
 fn nor_is_it_by_a_device_that_has_passed_the_revocation_by_a_snapshot() {
-    assert!(renewed(true).len() <= 1, "a revoked invite is renewed");
+    assert_eq!(renewed(true), [("Dan".into(), "Dan".into())]);
 }
 
 /// Ada's directory invites Dan, Eve and Fay, and her phone revokes the last two. Returns whom the next day's run invites.
@@ -79,6 +80,9 @@ fn renewed(starts_from_a_snapshot: bool) -> Vec<(String, String)> {
 
     clock.0.store(TOMORROW_MS, Ordering::Relaxed);
     stage.relay.set_unix_ms(TOMORROW_MS);
-    stage.sync(&[&runner, &runner]);
-    plan(&runner).invites
+    stage.sync(&[&ada, &runner, &runner]);
+    let plan = plan(&runner);
+    let former = Remark::HadUserId(UserId::enrolled_by(codes[0].1.id()));
+    assert!(plan.remarks.contains(&("Dan".into(), former)));
+    plan.invites
 }

@@ -193,6 +193,14 @@ impl StoreRoster {
             }
             StoreChange::Grant {
                 user,
+                right: Right::Listed,
+                granted: true,
+            } if self.marks_invite_of(*user) => {
+                acting_admin()?;
+                require(!self.invite_marks(*user).is_listed, Denial::Unchanged)
+            }
+            StoreChange::Grant {
+                user,
                 right,
                 granted,
             } => {

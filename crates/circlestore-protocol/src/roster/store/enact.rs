@@ -24,6 +24,13 @@ impl StoreRoster {
             self.consent
                 .count(actor, Motion::of(change).as_ref(), losers);
         }
+        if let StoreChange::Revoke { users, .. } = change {
+            for &user in users {
+                if self.marks_invite_of(user) {
+                    self.mark_invite(user).is_revoked = true;
+                }
+            }
+        }
         for &principal in &revoked {
             self.revoke(principal, position);
         }
@@ -113,6 +120,11 @@ impl StoreRoster {
                 self.keepers.insert(*user);
                 self.user_mut(*user).keeper.push((position, *trusted));
             }
+            StoreChange::Grant {
+                user,
+                right: Right::Listed,
+                granted: true,
+            } if self.marks_invite_of(*user) => self.mark_invite(*user).is_listed = true,
             StoreChange::Grant {
                 user,
                 right,

@@ -6,9 +6,13 @@ use std::fmt;
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
+    ser::SerializeTuple,
 };
 
 use super::StoreRoster;
+
+/// The encoding writes no length for a tuple.
+const MOST_FIELDS: usize = 4;
 
 /// The fields that every format has.
 #[derive(Serialize)]
@@ -19,24 +23,25 @@ struct ReadCommonFields(#[serde(deserialize_with = "StoreRoster::deserialize")] 
 
 impl Serialize for StoreRoster {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        if !self.rules().migrations_are_chained {
-            (CommonFields(self),).serialize(serializer)
-        } else if !self.rules().proposals_suspend {
-            (CommonFields(self), &self.migrations).serialize(serializer)
-        } else {
-            (
-                CommonFields(self),
-                &self.migrations,
-                &self.consent.suspensions,
-            )
-                .serialize(serializer)
+        let rules = self.rules();
+        let mut fields = serializer.serialize_tuple(MOST_FIELDS)?;
+        fields.serialize_element(&CommonFields(self))?;
+        if rules.migrations_are_chained {
+            fields.serialize_element(&self.migrations)?;
         }
+        if rules.proposals_suspend {
+            fields.serialize_element(&self.consent.suspensions)?;
+        }
+        if rules.invites_are_marked {
+            fields.serialize_element(&self.invite_marks)?;
+        }
+        fields.end()
     }
 }
 
 impl<'de> Deserialize<'de> for StoreRoster {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_tuple(3, Fields)
+        deserializer.deserialize_tuple(MOST_FIELDS, Fields)
     }
 }
 
@@ -57,6 +62,9 @@ impl<'de> Visitor<'de> for Fields {
         }
         if roster.rules().proposals_suspend {
             roster.consent.suspensions = fields.next_element()?.ok_or_else(|| missing(2))?;
+        }
+        if roster.rules().invites_are_marked {
+            roster.invite_marks = fields.next_element()?.ok_or_else(|| missing(3))?;
         }
         Ok(roster)
     }

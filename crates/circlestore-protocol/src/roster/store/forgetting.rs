@@ -87,7 +87,12 @@ impl StoreRoster {
             }
         }
         let names = self.users().map(|(_, user)| user.name.0);
-        let invited = self.unused_invites().filter_map(|(_, code)| {
+        // A directory knows whose an invite was by its name, also once it has expired or been revoked.
+        let keeps_ended = self.rules().invites_are_marked;
+        let is_named = |(_, it): &(DeviceId, &Principal)| {
+            it.span.until.is_none() || keeps_ended && self.user(it.user).is_none()
+        };
+        let invited = self.principals().filter(is_named).filter_map(|(_, code)| {
             if let PrincipalKind::Invite { invitee, .. } = &code.kind
                 && let Invitee::NewUser { epoch, .. } = **invitee
             {

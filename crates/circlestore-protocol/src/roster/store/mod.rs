@@ -5,13 +5,14 @@ mod device_chains;
 mod enact;
 mod encoding;
 mod forgetting;
+mod invite_marks;
 mod lineage;
 mod migrations;
 mod replacement_codes;
 mod revocation;
 mod suspension;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +54,9 @@ pub struct StoreRoster {
     /// It is encoded only from format 6 on: see `encoding`.
     #[serde(skip)]
     pub(super) migrations: Vec<MigrationLink>,
+    /// From format 9 on.
+    #[serde(skip)]
+    pub(super) invite_marks: BTreeMap<UserId, invite_marks::InviteMarks>,
     #[serde(skip)]
     pub(super) replacement_codes: replacement_codes::ReplacementCodes,
 }

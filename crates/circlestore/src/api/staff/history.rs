@@ -26,11 +26,12 @@ pub(super) struct DirectoryHistory {
     pub shut_out: BTreeMap<UserId, u64>,
     /// The sorted users of each open suspension that a run has made. Any other may be a person's, even on this device.
     pub suspensions: BTreeSet<Vec<UserId>>,
-    /// The people whose invites a person has revoked, by their ids. Later the roster shows only an expired invite.
+    /// The people whose invites a person has revoked, by their ids. Only from format 9 on can the roster tell.
     pub uninvited: BTreeMap<String, UserId>,
-    /// Those whom a revocation has named since the last run, before they had joined.
+    /// Those whom a revocation of an earlier format has named since the last run, before they had joined.
     pub revoked_invitees: BTreeSet<UserId>,
     /// The users whom no directory has enrolled, and whom a listing has had by their user ids, with their names there.
+    /// The roster has them too, unless the operator was no admin or the format was earlier.
     pub adopted: BTreeMap<UserId, String>,
 }
 
@@ -80,14 +81,17 @@ pub(in crate::api) fn note_revoked_by_a_person(
     ))
 }
 
-/// Follows a revocation in the log. The roster does not keep whether an invite was revoked or has expired.
+/// Follows a revocation in the log. Before format 9 the roster does not keep whether an invite was revoked or has expired.
 pub(crate) fn note_revoked_invites(
     database: &Database,
     store: &StoreRoster,
     users: &[UserId],
 ) -> Result<()> {
     let invitees = Vec::from_iter(users.iter().filter(|it| store.user(**it).is_none()));
-    if invitees.is_empty() || !database.user().is_ok_and(|it| store.is_admin(it)) {
+    if store.rules().invites_are_marked
+        || invitees.is_empty()
+        || !database.user().is_ok_and(|it| store.is_admin(it))
+    {
         return Ok(());
     }
     let mut history = DirectoryHistory::load(database)?;

@@ -11,7 +11,7 @@ use super::{
     Listing, Options,
     history::DirectoryHistory,
     names::{label, name_key},
-    present::{self, Enrolled},
+    present::{self, EndedInvite, Enrolled},
 };
 use crate::{
     Error, Result,
@@ -94,6 +94,8 @@ pub enum Remark {
     KnownAs(String),
     /// She is invited, although this user, whom no directory has enrolled, has her name.
     Namesake(UserId),
+    /// She is invited again. A user id comes from an invite's keys, so rows that name her by this one will not be hers.
+    HadUserId(UserId),
     /// This user has been revoked or has no device left. She is put in no circle.
     Revoked(UserId),
     /// This user has new keys. She is put in no circle until a manager has confirmed them.
@@ -195,8 +197,9 @@ impl Plan {
         let mut history = DirectoryHistory::load(database)?;
         let known = present::circles(&rosters, &keyring, operator, &history);
         let revoked = std::mem::take(&mut history.revoked_invitees);
-        let uninvited = present::uninvited(&rosters, &keyring, &revoked, database.unix_ms());
-        history.uninvited.extend(uninvited);
+        let ended = present::ended_invites(&rosters, &keyring, &revoked, database.unix_ms());
+        let uninvited = ended.iter().filter(|(_, it)| it.is_revoked);
+        (history.uninvited).extend(uninvited.map(|(id, it)| (id.clone(), it.user)));
         (history.uninvited).retain(|_, user| !history.shut_out.contains_key(user));
         for person in &enrolled {
             history.uninvited.remove(&person.id);
@@ -233,6 +236,7 @@ impl Plan {
             },
         };
         planner.match_people(listing, &enrolled)?;
+        planner.note_former_ids(&ended);
         planner.note_namesakes(database, &enrolled)?;
         planner.reinstate_listed();
         planner.match_circles(listing, &known)?;
@@ -315,14 +319,15 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// The roster can record that only by an admin, and once the user has joined. This device remembers it meanwhile.
+    /// The roster can record that only by an admin, so this device remembers it too.
     fn adopt(&mut self, user: UserId, name: &str) {
         self.plan.history.adopted.insert(user, name.to_owned());
         let store = self.rosters.store();
         if store.is_admin(self.operator)
             && !self.is_fixed(user)
             && self.is_present(user)
-            && (store.user(user)).is_some_and(|it| !it.has(Right::Listed, Rosters::NOW))
+            && !store.invite_marks(user).is_listed
+            && (store.user(user)).is_none_or(|it| !it.has(Right::Listed, Rosters::NOW))
         {
             self.plan.to_adopt.push(user);
         }
@@ -341,6 +346,12 @@ impl<'a> Planner<'a> {
         self.plan.invites.push((id.to_owned(), name.to_owned()));
         self.plan.affected.insert(id.to_owned());
         Ok(())
+    }
+
+    fn note_former_ids(&mut self, ended: &BTreeMap<String, EndedInvite>) {
+        let former =
+            |(id, _): &(String, String)| Some((id.clone(), Remark::HadUserId(ended.get(id)?.user)));
+        (self.plan.remarks).extend(self.plan.invites.iter().filter_map(former));
     }
 
     fn note_namesakes(&mut self, database: &Database, enrolled: &[Enrolled]) -> Result<()> {

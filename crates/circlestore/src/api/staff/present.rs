@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Right, Role, Rosters, UserId,
+    Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Role, Rosters, UserId,
 };
 
 use super::{history::DirectoryHistory, names::Mark};
@@ -86,25 +86,36 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
     Ok(people)
 }
 
-/// The users whom some admin's listing has had by their user ids, with their names in the store.
+/// The users whom some admin's listing has had by their user ids, with their names in the store once they have joined.
 pub(super) fn adopted(rosters: &Rosters, keyring: &Keyring) -> Vec<(UserId, String)> {
-    let users = rosters.store().users();
-    let listed = users.filter(|(_, it)| it.has(Right::Listed, Rosters::NOW));
-    let named = listed.map(|(id, it)| {
-        let key = keyring.get(Audience::Store, it.name.0);
-        let label = key.and_then(|key| key.open_label(&it.name.1));
-        (id, label.map_or_else(|| id.to_string(), |it| it.name))
-    });
-    named.collect()
+    let store = rosters.store();
+    let name = |user| {
+        let (epoch, sealed) = &store.user(user)?.name;
+        Some(
+            keyring
+                .get(Audience::Store, *epoch)?
+                .open_label(sealed)?
+                .name,
+        )
+    };
+    let named = |user| (user, name(user).unwrap_or_else(|| user.to_string()));
+    store.listed_users().map(named).collect()
 }
 
-/// The people whose latest invite a person has revoked, by their ids.
-pub(super) fn uninvited(
+/// An invite of a directory's that has ended unused.
+pub(super) struct EndedInvite {
+    /// The id that she would have had.
+    pub user: UserId,
+    pub is_revoked: bool,
+}
+
+/// Each person's latest, by her id. `revoked` has the revocations that the roster is too old to show.
+pub(super) fn ended_invites(
     rosters: &Rosters,
     keyring: &Keyring,
     revoked: &BTreeSet<UserId>,
     now_ms: u64,
-) -> BTreeMap<String, UserId> {
+) -> BTreeMap<String, EndedInvite> {
     let store = rosters.store();
     let mut codes = Vec::from_iter(store.principals().map(|(_, it)| it));
     codes.retain(|it| it.span.until.is_some() && store.user(it.user).is_none());
@@ -120,10 +131,12 @@ pub(super) fn uninvited(
             // An invite also ends with the device that made it, and with its maker's time as an admin.
             let ended_with_maker = (store.principal(*maker))
                 .is_some_and(|it| it.span.until == Some(end) || !store.is_admin_at(it.user, end));
-            match (ended_with_maker || code.has_expired(now_ms)) && !revoked.contains(&code.user) {
-                true => people.remove(&id),
-                false => people.insert(id, code.user),
+            let user = code.user;
+            let is_revoked = match store.rules_at(end).invites_are_marked {
+                true => store.invite_marks(user).is_revoked,
+                false => revoked.contains(&user) || !(ended_with_maker || code.has_expired(now_ms)),
             };
+            people.insert(id, EndedInvite { user, is_revoked });
         }
     }
     people
