@@ -20,6 +20,8 @@ type ByReason = Family<[(&'static str, String); 1], Counter>;
 pub(crate) struct Metrics {
     registry: parking_lot::Mutex<Registry>,
     pub connections: Gauge,
+    pub connection_limit: Gauge,
+    pub turned_away: Counter,
     pub resting_devices: Gauge,
     pub open_stores: Gauge,
     pub stopped_stores: Gauge,
@@ -69,6 +71,16 @@ impl Metrics {
         let entries = Histogram::new(exponential_buckets(1.0, 2.0, 13));
         Self {
             connections: new(r, "connections", "Open WebSocket connections"),
+            connection_limit: new(
+                r,
+                "connection_limit",
+                "The most WebSocket connections that this relay takes",
+            ),
+            turned_away: new(
+                r,
+                "turned_away",
+                "WebSocket connections that were refused because this relay was full",
+            ),
             resting_devices: new(
                 r,
                 "resting_devices",

@@ -50,7 +50,7 @@ pub struct Limits {
     /// Show anyone who asks for the metrics the ids of throttled users, and of their stores
     #[cfg_attr(feature = "clap", arg(long))]
     pub metrics_name_users: bool,
-    /// The most open connections
+    /// The most WebSocket connections, unless the process's files or memory allow fewer
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", default_value_t = Self::default().max_connections))]
     pub max_connections: usize,
     /// The most sessions of one device; a new one ends the oldest

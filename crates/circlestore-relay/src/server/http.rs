@@ -17,7 +17,7 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use super::names::RequestedName;
+use super::{names::RequestedName, places::Place};
 use crate::{
     Hub,
     checkpoints::{ChunkAnswer, answer_grant},
@@ -32,14 +32,19 @@ type HttpRequest = hyper::Request<Incoming>;
 type Response = hyper::Response<Full<Bytes>>;
 
 /// Answers requests. If one makes the connection a WebSocket, returns it with the name in that
-/// request.
+/// request and the place that `admit` gave it.
 pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     stream: S,
     hub: &Hub,
-) -> io::Result<Option<(S, RequestedName)>> {
+    admit: impl Fn() -> Option<Place> + Sync,
+) -> io::Result<Option<(S, RequestedName, Place)>> {
     let upgraded = OnceLock::new();
+    let begin_session = |name| {
+        let place = admit()?;
+        upgraded.set((name, place)).ok()
+    };
     let service = service_fn(|request| {
-        let response = route(request, hub, &upgraded);
+        let response = route(request, hub, &begin_session);
         Box::pin(async { Ok::<_, Infallible>(response.await) })
     });
     let ended = http1::Builder::new()
@@ -56,12 +61,16 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     let is_in_turn = ended.read_buf.is_empty();
     let mut stream = ended.io.into_inner();
     match upgraded.into_inner().filter(|_| is_in_turn) {
-        Some(names) => Ok(Some((stream, names))),
+        Some((name, place)) => Ok(Some((stream, name, place))),
         None => stream.shutdown().await.map(|()| None),
     }
 }
 
-async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedName>) -> Response {
+async fn route(
+    request: HttpRequest,
+    hub: &Hub,
+    begin_session: impl Fn(RequestedName) -> Option<()>,
+) -> Response {
     if let Some(path) = ChunkPath::parse(request.uri().path()) {
         let mut response = Box::pin(chunk(&request, &path, hub)).await;
         // The grant is all that counts, so a page of any origin may ask.
@@ -76,8 +85,13 @@ async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedNam
         return error(StatusCode::METHOD_NOT_ALLOWED);
     }
     // On any path, since a proxy may keep the prefix that it routes by.
-    if let Some(response) = upgrade(&request, upgraded) {
-        return response;
+    if let Some(response) = upgrade(&request) {
+        let host = request.headers().get(header::HOST);
+        if begin_session(RequestedName::of(host.map(HeaderValue::as_bytes))).is_some() {
+            return response;
+        }
+        hub.context().metrics().turned_away.inc();
+        return last_answer(StatusCode::SERVICE_UNAVAILABLE, TEXT, "full\n");
     }
     match request.uri().path() {
         "/" => error(StatusCode::UPGRADE_REQUIRED),
@@ -94,7 +108,7 @@ async fn route(request: HttpRequest, hub: &Hub, upgraded: &OnceLock<RequestedNam
 }
 
 /// RFC 6455, section 4.2.
-fn upgrade(request: &HttpRequest, upgraded: &OnceLock<RequestedName>) -> Option<Response> {
+fn upgrade(request: &HttpRequest) -> Option<Response> {
     let value = |name| request.headers().get(name).map(HeaderValue::as_bytes);
     if request.method() != Method::GET
         || !value(header::UPGRADE)?.eq_ignore_ascii_case(b"websocket")
@@ -105,7 +119,6 @@ fn upgrade(request: &HttpRequest, upgraded: &OnceLock<RequestedName>) -> Option<
     let key = value(header::SEC_WEBSOCKET_KEY)?;
     let keyed = [key, b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11"].concat();
     let accept = BASE64.encode(digest(&SHA1_FOR_LEGACY_USE_ONLY, &keyed).as_ref());
-    upgraded.get_or_init(|| RequestedName::of(value(header::HOST)));
     let headers = [
         ("upgrade", "websocket"),
         ("connection", "Upgrade"),

@@ -20,13 +20,19 @@ use tokio::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use super::{
-    Renewable, config::Tls, http, intake::LargeMessages, names::OwnNames, places::Places,
-    socket::Socket, tokio_host::TokioHost,
+    Renewable,
+    capacity::Capacity,
+    config::Tls,
+    http,
+    intake::LargeMessages,
+    names::OwnNames,
+    places::{Occupant, Places},
+    socket::Socket,
+    tokio_host::TokioHost,
 };
 use crate::{
     Host, Hub,
     limits::{ConcurrencyLimit, QueueOrder},
-    session::Caller,
 };
 
 /// Connections that the kernel holds until they are accepted, if its own limit allows: a fleet can
@@ -35,6 +41,9 @@ const BACKLOG: u32 = 16_384;
 /// For each thread. A device that has no relay is worse off than one whose block is late, so these
 /// get most of the time.
 const ARRIVALS_A_ROUND: usize = 16;
+/// An evicted connection keeps its file until its task has run. With so many, the listener waits, or a
+/// storm would use up the files that are kept for the engines.
+const MOST_CLOSING: usize = 32;
 /// The kernel drops a peer that has taken nothing for this long.
 #[cfg(target_os = "linux")]
 const STALLED: Duration = Duration::from_secs(60);
@@ -65,6 +74,8 @@ pub(super) struct Listener {
     tls: Renewable<Tls>,
     large: LargeMessages,
     arrivals: ConcurrencyLimit,
+    connections: Places,
+    sessions: Places,
     pub serving: TaskTracker,
     pub closing: CancellationToken,
 }
@@ -76,19 +87,28 @@ impl Listener {
             ARRIVALS_A_ROUND * host.session_threads(),
             QueueOrder::NewestFirst,
         );
+        let allowed = hub.context().limits().max_connections;
+        let capacity = Capacity::of_this_process(allowed);
+        (hub.context().metrics().connection_limit).set(capacity.sessions as i64);
+        if capacity.sessions < allowed {
+            let connections = capacity.sessions;
+            tracing::info!(connections, "files or memory allow only so many");
+        }
         Arc::new(Self {
             hub,
             host,
             tls,
             large,
             arrivals,
+            connections: Places::new(capacity.connections),
+            sessions: Places::new(capacity.sessions),
             serving,
             closing,
         })
     }
 
     pub async fn accept(self: Arc<Self>, port: TcpListener) {
-        let places = Places::new(self.hub.context().limits().max_connections);
+        let places = &self.connections;
         while let Some(accepted) = self.closing.run_until_cancelled(port.accept()).await {
             let (stream, peer) = match accepted {
                 Ok(accepted) => accepted,
@@ -102,27 +122,26 @@ impl Listener {
                     continue;
                 }
             };
-            let Some(place) = places.take() else {
+            let occupant = Occupant::default();
+            let Some(place) = places.take(&occupant) else {
                 tracing::debug!(%peer, "a connection is over the limit");
                 continue;
             };
             let listener = self.clone();
             self.host.run_among_sessions(async move {
-                let serving = listener.secure(stream, peer.ip(), &place.caller);
-                if let Some(Err(error)) = place.eviction.run_until_cancelled(serving).await {
+                let serving = listener.secure(stream, peer.ip(), &occupant);
+                if let Some(Err(error)) = occupant.eviction.run_until_cancelled(serving).await {
                     tracing::debug!(%peer, %error, "a connection failed before its session");
                 }
                 drop(place);
             });
+            while places.excess() >= MOST_CLOSING {
+                sleep(Duration::from_millis(1)).await;
+            }
         }
     }
 
-    async fn secure(
-        &self,
-        stream: TcpStream,
-        peer: IpAddr,
-        caller: &Arc<Caller>,
-    ) -> io::Result<()> {
+    async fn secure(&self, stream: TcpStream, peer: IpAddr, occupant: &Occupant) -> io::Result<()> {
         tune(SockRef::from(&stream))?;
         let tls = self.tls.current();
         Box::pin(timeout(
@@ -131,14 +150,14 @@ impl Listener {
         ))
         .await??;
         let Some(acceptor) = &tls.acceptor else {
-            return Box::pin(self.serve(stream, peer, caller, &tls.names)).await;
+            return Box::pin(self.serve(stream, peer, occupant, &tls.names)).await;
         };
         let stream = Box::pin(timeout(
             self.hub.context().limits().handshake(),
             acceptor.accept(stream),
         ))
         .await??;
-        Box::pin(self.serve(Box::new(stream), peer, caller, &tls.names)).await
+        Box::pin(self.serve(Box::new(stream), peer, occupant, &tls.names)).await
     }
 
     /// No handshake is spent on a device that gave up while it waited.
@@ -159,10 +178,13 @@ impl Listener {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         peer: IpAddr,
-        caller: &Arc<Caller>,
+        occupant: &Occupant,
         names: &OwnNames,
     ) -> io::Result<()> {
-        if let Some((stream, request)) = Box::pin(http::answer(stream, &self.hub)).await? {
+        let admit = || self.sessions.take(occupant);
+        let answering = http::answer(stream, &self.hub, admit);
+        if let Some((stream, request, _place)) = Box::pin(answering).await? {
+            let caller = &occupant.caller;
             let is_own_url = |url: &str| names.include(url, &request, peer);
             let _serving = self.serving.token();
             let socket = Arc::new(Mutex::new(Socket::new(
@@ -183,7 +205,7 @@ impl Listener {
     }
 }
 
-/// The process's limit may be lower than the number of places. The standard library has no name for
+/// Something else in the process may have taken more than its share. The standard library has no name for
 /// this error, `EMFILE`.
 fn is_out_of_files(error: &io::Error) -> bool {
     cfg!(unix) && error.raw_os_error() == Some(24)

@@ -1,5 +1,6 @@
 //! A relay on Tokio: one port for WebSocket, chunks, health and metrics.
 
+mod capacity;
 mod config;
 mod http;
 mod intake;

@@ -19,13 +19,18 @@ struct Occupancy {
     taken: usize,
     arrivals: u64,
     /// In order of arrival. One that has become a device stays until an eviction passes over it.
-    perhaps_strangers: BTreeMap<u64, (Arc<Caller>, CancellationToken)>,
+    perhaps_strangers: BTreeMap<u64, Occupant>,
 }
 
 /// One connection's place, which is free again once this is dropped.
 pub(super) struct Place {
     places: Places,
     arrival: u64,
+}
+
+/// A connection, which may hold a place in several [`Places`].
+#[derive(Clone, Default)]
+pub(super) struct Occupant {
     pub caller: Arc<Caller>,
     /// Cancelled when the connection must close at once.
     pub eviction: CancellationToken,
@@ -41,7 +46,7 @@ impl Places {
         })))
     }
 
-    pub fn take(&self) -> Option<Place> {
+    pub fn take(&self, occupant: &Occupant) -> Option<Place> {
         let mut occupancy = self.0.lock();
         if occupancy.taken >= occupancy.most && !occupancy.evict_a_stranger() {
             return None;
@@ -51,12 +56,15 @@ impl Places {
         let place = Place {
             places: self.clone(),
             arrival: occupancy.arrivals,
-            caller: Arc::default(),
-            eviction: CancellationToken::new(),
         };
-        let occupant = (place.caller.clone(), place.eviction.clone());
-        occupancy.perhaps_strangers.insert(place.arrival, occupant);
+        (occupancy.perhaps_strangers).insert(place.arrival, occupant.clone());
         Some(place)
+    }
+
+    /// How many places too many are taken, until those who were evicted have closed.
+    pub fn excess(&self) -> usize {
+        let occupancy = self.0.lock();
+        occupancy.taken.saturating_sub(occupancy.most)
     }
 
     /// Returns whether there was one.
@@ -67,9 +75,9 @@ impl Places {
 
 impl Occupancy {
     fn evict_a_stranger(&mut self) -> bool {
-        while let Some((_, (caller, eviction))) = self.perhaps_strangers.pop_first() {
-            if caller.get().is_none() {
-                eviction.cancel();
+        while let Some((_, occupant)) = self.perhaps_strangers.pop_first() {
+            if occupant.caller.get().is_none() {
+                occupant.eviction.cancel();
                 return true;
             }
         }

@@ -375,7 +375,7 @@ async fn nor_do_strangers_who_arrive_during_its_handshake() {
 }
 
 #[tokio::test]
-async fn a_connection_over_the_limit_or_too_slow_to_ask_is_dropped() {
+async fn a_full_relay_refuses_sessions_but_stays_healthy_and_a_slow_request_is_dropped() {
     let folder = tempdir().unwrap();
     let relay = Relay::start(config(folder.path())).await.unwrap();
     let (mut ada, _) = found(&relay).await;
@@ -384,7 +384,12 @@ async fn a_connection_over_the_limit_or_too_slow_to_ask_is_dropped() {
     let relay = with_places(folder.path(), 1).await;
     let only = Wire::connect(relay.local_addr()).await;
     let only = only.greet(&mut ada).await;
-    assert_eq!(http(&relay, "GET /healthz HTTP/1.1\r\n\r\n").await, "");
+    let upgrade = "GET / HTTP/1.1\r\nupgrade: websocket\r\nsec-websocket-version: 13\r\nsec-websocket-key: k\r\n\r\n";
+    assert!(http(&relay, upgrade).await.starts_with("HTTP/1.1 503"));
+    let metrics = http(&relay, "GET /metrics HTTP/1.1\r\n\r\n").await;
+    assert!(metrics.contains("circlestore_turned_away_total 1\n"));
+    let health = http(&relay, "GET /healthz HTTP/1.1\r\n\r\n").await;
+    assert!(health.starts_with("HTTP/1.1 200"));
     drop(only);
     relay.shutdown().await;
 
