@@ -57,6 +57,7 @@ impl ClusteredRelay {
             None => bound.to_string(),
         };
         let logs = engine.logs.clone();
+        logs.archive.take_least_share().await;
         let (open_stores, retention) = (config.limits.open_stores, config.limits.retention);
         let holder = Arc::new(LeaseHolder::new(
             address,
@@ -80,6 +81,7 @@ impl ClusteredRelay {
         tasks.spawn(logs.clone().note_storage_for_files());
         tasks.spawn(engine.clone().keep_copying_restrictions());
         tasks.spawn(archive_reach::compare(logs.clone(), holder.clone()));
+        tasks.spawn(share_connections(logs.clone(), holder.clone()));
         tasks.spawn(router.follow_peers(tls));
         let (sweeps, heads) = watch::channel(Default::default());
         tasks
@@ -142,6 +144,18 @@ impl ClusteredRelay {
         self.relay.shutdown().await;
         self.tasks.shutdown().await;
         let _ = timeout(LEAVE_WITHIN, self.holder.leave()).await;
+    }
+}
+
+/// Keeps this relay to its share of PostgreSQL's connections, as relays come and go.
+async fn share_connections(logs: Arc<OpenLogs>, holder: Arc<LeaseHolder>) {
+    let mut shared_among = 0;
+    loop {
+        let relays = holder.roll().borrow().leases.len();
+        if relays != shared_among && logs.archive.share_among(relays).await.is_ok() {
+            shared_among = relays;
+        }
+        sleep(RENEW_EVERY).await;
     }
 }
 

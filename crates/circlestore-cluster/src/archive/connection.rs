@@ -11,9 +11,9 @@ use tokio_postgres::{
 use tokio_postgres_rustls::MakeRustlsConnect;
 use tokio_rustls::rustls::ClientConfig;
 
+use super::share::{LARGEST_POOL, ResizablePool};
 use crate::{ClusterStorage, JoinClusterError, fault::Fault, tls};
 
-const CONNECTIONS: usize = 12;
 /// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that
 /// cost dearly once it has grown, and every query here has an index.
 /// A commit must be on two disks when it returns, whatever the server's own default is.
@@ -28,7 +28,7 @@ const LIFETIME: Duration = Duration::from_secs(300);
 
 /// A pool for each host in PostgreSQL's URL. The archive chooses among them itself, since a standby
 /// can answer reads.
-pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<Pool>, JoinClusterError> {
+pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<ResizablePool>, JoinClusterError> {
     let (whole, tls) = postgres_settings(storage)?;
     let pool = |(index, host)| {
         let port = whole.get_ports().get(index).or(whole.get_ports().first());
@@ -38,13 +38,14 @@ pub(super) fn pools(storage: &ClusterStorage) -> Result<Vec<Pool>, JoinClusterEr
             None => Manager::new(config, NoTls),
         };
         Pool::builder(manager)
-            .max_size(CONNECTIONS)
+            .max_size(LARGEST_POOL)
             .post_create(Hook::async_fn(|client, _| {
                 Box::pin(async {
                     (client.batch_execute(SETTINGS).await).map_err(HookError::Backend)
                 })
             }))
             .build()
+            .map(ResizablePool::new)
             .expect("a pool without timeouts needs no runtime")
     };
     let pools: Vec<_> = whole.get_hosts().iter().enumerate().map(pool).collect();
@@ -110,14 +111,15 @@ fn one_node(whole: &Config, host: &Host, port: u16) -> Config {
 /// never used again. Its statement is not cancelled: a cancelled COMMIT reports success from one
 /// disk.
 pub(super) async fn lend<T, F>(
-    pool: &Pool,
+    pool: &ResizablePool,
     work: impl Fn(ArchiveConnection) -> F,
 ) -> Result<T, Fault>
 where
     F: Future<Output = Result<T, Fault>>,
 {
+    let (_place, client) = pool.get().await?;
     let loan = Arc::new(Loan {
-        client: Some(pool.get().await?),
+        client: Some(client),
         is_clean: false,
     });
     let outcome = work(ArchiveConnection(loan.clone())).await;

@@ -11,6 +11,7 @@ mod erasing;
 mod pieces;
 mod reading;
 mod restrictions;
+mod share;
 mod streams;
 mod trimming;
 mod writing;
@@ -29,11 +30,11 @@ use circlestore_relay::{
     engine::{MARK, OLDEST_FORMAT},
     record::{Record, RecordStream, Tip},
 };
-use deadpool_postgres::Pool;
+use futures_util::future::join_all;
 use serde::de::DeserializeOwned;
 use tokio_postgres::{Row, error::SqlState};
 
-use self::connection::ArchiveConnection;
+use self::{connection::ArchiveConnection, share::ResizablePool};
 pub(crate) use self::{
     edition::{AtLeast, Edition},
     reading::Prefix,
@@ -58,9 +59,9 @@ const BULK_PACE: Pace = Pace {
 };
 
 pub(crate) struct Archive {
-    readers: Replicas<Pool>,
+    readers: Replicas<ResizablePool>,
     /// The same nodes, with connections that a flood of reads cannot use up.
-    writers: Replicas<Pool>,
+    writers: Replicas<ResizablePool>,
     format: FormatCheck,
     has_tables: AtomicBool,
 }
@@ -76,6 +77,27 @@ impl Archive {
             format,
             has_tables: false.into(),
         })
+    }
+
+    /// Keeps to the share of connections that falls to one of so many relays.
+    pub async fn share_among(&self, relays: usize) -> Result<(), Fault> {
+        let ask = |node: ArchiveConnection| async move {
+            let select = "SELECT current_setting('max_connections')::int";
+            Ok(node.one(select, &[]).await?.try_get::<_, i32>(0)?)
+        };
+        let max_connections = self.on_any(PACE, ask).await? as usize;
+        (self.resize_pools(share::pool_size(max_connections, relays))).await;
+        Ok(())
+    }
+
+    /// Keeps to the least share, as a relay must until it knows how many there are.
+    pub async fn take_least_share(&self) {
+        self.resize_pools(1).await;
+    }
+
+    async fn resize_pools(&self, size: usize) {
+        let pools = self.readers.nodes().iter().chain(self.writers.nodes());
+        join_all(pools.map(|it| it.resize(size))).await;
     }
 
     /// Fails unless the primary answers. The first call that succeeds has made the tables.

@@ -1,6 +1,7 @@
 //! The clustered engine, against real etcd and PostgreSQL.
 
 mod authorities;
+mod connections;
 mod contract;
 mod fixtures;
 mod log;

@@ -49,7 +49,7 @@ async fn load(nodes: &Nodes, version: i64) -> Client {
     client
 }
 
-async fn relay(nodes: &Nodes, convert_after: Duration) -> ClusteredRelay {
+pub async fn relay(nodes: &Nodes, convert_after: Duration) -> ClusteredRelay {
     let config = Config::new("unused", SocketAddr::from(([127, 0, 0, 1], 0)));
     let peering = Peering {
         convert_after,
