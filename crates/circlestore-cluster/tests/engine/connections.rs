@@ -1,38 +1,59 @@
 //! However many relays there are, PostgreSQL has connections left.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
+use circlestore_cluster::Clustered;
 use circlestore_protocol::StoreId;
+use circlestore_relay::engine::Engine;
 use futures_util::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::{
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
 
-use crate::{nodes::Nodes, upgrades::relay};
+use crate::{
+    log::{Log, STORE},
+    nodes::Nodes,
+    upgrades::relay,
+};
 
-/// Of the 200 that a node allows.
-const RELAYS_SHARE: usize = 160;
+/// The relays' 160, of the 200 that a node allows, and the two of the test's own engine.
+const MOST: usize = 162;
 const PATIENCE: Duration = Duration::from_secs(180);
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn forty_busy_relays_keep_to_their_share_of_connections() {
-    let nodes = Nodes::start();
-    let relays = join_all((0..40).map(|_| relay(&nodes, Duration::ZERO))).await;
+/// Every read waits for this lock, on each node, so the pools fill.
+const COUNT_WHILE_READS_WAIT: &str = "LOCK archived; SELECT pg_sleep(8);
+    SELECT count(*) FROM pg_stat_activity WHERE application_name = 'circlestore relay'";
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn twenty_busy_relays_keep_to_their_share_of_connections() {
+    let nodes = Arc::new(Nodes::start());
+    let primary = nodes.leader("postgres");
+    let relays = join_all((0..20).map(|_| relay(&nodes, Duration::ZERO))).await;
     let hubs = || relays.iter().map(|it| it.relay().hub());
-    let are_ready = join_all(hubs().map(async |hub| {
-        while !hub.is_ready().await {
+    let are_serving = join_all(hubs().map(async |hub| {
+        while hub.local_sequencer(StoreId([0; 16])).await.is_err() {
             sleep(Duration::from_millis(100)).await;
         }
     }));
-    timeout(PATIENCE, are_ready).await.unwrap();
+    timeout(PATIENCE, are_serving).await.unwrap();
 
-    // Each opening reads the archive.
-    let openings = hubs().flat_map(|hub| (1..=24).map(|it| hub.local_sequencer(StoreId([it; 16]))));
-    let opened = join_all(openings).await;
-    assert!(opened.iter().any(Result::is_ok));
-
-    for node in nodes.each("postgres", "name") {
-        let count =
-            "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'circlestore relay'";
-        let connections: usize = nodes.sql(&node, count).parse().unwrap();
-        assert!(connections <= RELAYS_SHARE, "{node} has {connections}");
+    let engine = Clustered::connect(&nodes.storage()).await.unwrap();
+    // Archiving makes the tables.
+    Log::default().grow(&engine, 1).await;
+    engine.archive(STORE).await.unwrap();
+    let counting = spawn_blocking({
+        let nodes = nodes.clone();
+        move || nodes.sql(&primary, COUNT_WHILE_READS_WAIT)
+    });
+    // Each opening of a store that has a log reads the archive.
+    while !counting.is_finished() {
+        let stores = [(); 24].map(|()| StoreId(rand::random()));
+        join_all(stores.map(|it| engine.append(it, Log::default().write(10)))).await;
+        let openings = hubs().flat_map(|hub| stores.map(|it| hub.local_sequencer(it)));
+        timeout(PATIENCE, join_all(openings)).await.unwrap();
     }
+    let printed = counting.await.unwrap();
+    let connections: usize = printed.lines().last().unwrap().parse().unwrap();
+    assert!((1..=MOST).contains(&connections), "{connections}");
 }
