@@ -121,6 +121,7 @@ A page is written at the time and then left as it is, so older ones use words an
 
 | page | status |
 | --- | --- |
+| [One relay's death brings down no other](no-cascade.md) | current |
 | [One relay core for Tokio and for the simulator](relay-core.md) | current |
 | [The embedded engine, and group commit](relay-engine.md) | current |
 | [Fan-out: waves, not ticks](relay-fan-out.md) | replaced by [flow-control](flow-control.md) |
@@ -165,6 +166,7 @@ A page is written at the time and then left as it is, so older ones use words an
 
 | page | status |
 | --- | --- |
+| [Where the time goes](where-the-time-goes.md) | current |
 | [The simulation](simulation.md) | current |
 | [Checking the checkers](checking-the-checkers.md) | current |
 | [Random histories across an upgrade](random-histories-across-an-upgrade.md) | current |

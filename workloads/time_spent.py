@@ -18,6 +18,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 from typing import Any
@@ -85,7 +86,7 @@ def threads_of(roles: dict[Path, str]) -> Iterator[tuple[Path, str, bool, tuple[
 
 def start_watching(out: str) -> Watch:
     lab = next(words for _, words in commands() if out in words and "--relay-pid" in words)
-    flags = dict(zip(lab, lab[1:]))
+    flags = dict(pairwise(lab))
     roles = {Path("/proc", pid): "relay rest" for pid in flags["--relay-pid"].split(",")}
     for process, words in commands():
         if "circlestore-lab" in words[0]:
