@@ -86,7 +86,8 @@ The machine was shared, with a load of 60 to 200, so these figures are processor
 | `wasm-bindgen` is installed beside the browser's build, not before it | 3 minutes of processor time first | | that wait, on a new machine |
 
 Where the processor time goes now, in minutes: the Rust build, about 70; the thousand seeds, 52; the other computing suites, 20; the cluster suite, 45; the other suites with clusters, 24; the browser's build, 22;
-the TypeScript SDK, the app and React Native, 26; the other Rust suites with servers, over 20; the fleet's mutants, 13. Four trials took 9, and there are some sixty.
+the TypeScript SDK, the app and React Native, 26; the other Rust suites with servers, over 20; the Go tests of the nodes, 14; the fleet's mutants, 13; the lints, 13. Four trials took 9, and there are some sixty.
+With the smaller stages that is about 360 before the trials, or 11 minutes of 32 cores that are never idle. The trials add 5.
 
 **The profile.** It keeps assertions and overflow checks, which the Rust suites had and the SDKs and trials did not. The trial `overload` passed with it, and its largest relay had 147 MB of the 256 allowed.
 `curve25519-dalek` alone is built without them, as a precaution that was not measured.
@@ -103,4 +104,4 @@ the TypeScript SDK, the app and React Native, 26; the other Rust suites with ser
 A seed takes 3 s, where the manual said 1.1. Its profile is flat: the largest function has 4%, and the C library 17%.
 
 **Each crate alone.** `cargo test -p circlestore` did not compile, since only the Python crate turned on `parking_lot/send_guard`. The other sixteen compiled. Checking all takes some 20 minutes of processor time,
-since each set of features checks the dependencies again. So `./run test` checks the library, in 4, and `./run test packaging` checks all.
+since each set of features checks the dependencies again. So `./run test` checks the library, in 3, and `./run test packaging` checks all.
