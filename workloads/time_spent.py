@@ -14,7 +14,7 @@ import tempfile
 import threading
 import time
 import urllib.request
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -35,7 +35,7 @@ class Sample:
     """Seconds that each kind of thread has spent so far, by activity, and the bytes that loopback has carried."""
 
     at: float
-    spent: Counter[tuple[str, str]]
+    spent: defaultdict[tuple[str, str], float]
     loopback: int
 
 
@@ -48,7 +48,7 @@ class Watch:
     ended: threading.Event = field(default_factory=threading.Event)
 
     def sample_threads(self, roles: dict[Path, str]) -> None:
-        spent: Counter[tuple[str, str]] = Counter()
+        spent: defaultdict[tuple[str, str], float] = defaultdict(float)
         earlier: dict[Path, tuple[float, ...]] = {}
         while not self.ended.wait(PERIOD_S):
             for thread, role, is_on_disk, times in threads_of(roles):
