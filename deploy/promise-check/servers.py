@@ -155,7 +155,10 @@ class Servers:
     def relay_from_backup(self, name, *flags):
         """Starts another relay, on a restore of a backup. Returns its address."""
         data = self.run.root / "data" / name
-        if self.back_up() and self.transfer("restore", self.run.root / "data" / "backup", "--data", data, *flags):
+        backup, is_backed_up = self.run.root / "data" / "backup", self.back_up()
+        # The relays go on running. This copy is only read, so it may pass for whole.
+        (backup / "in-use").unlink(missing_ok=True)
+        if is_backed_up and self.transfer("restore", backup, "--data", data, *flags):
             with socket.create_server(("127.0.0.1", 0)) as probe:
                 address = probe.getsockname()
             self.nodes[name] = Node(self.run, name, [self.run.binary, "relay", "--data", data, "--listen", "%s:%d" % address], data)

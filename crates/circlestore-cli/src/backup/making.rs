@@ -68,8 +68,15 @@ impl Making<'_> {
     }
 
     async fn copy_folder(&self, data: &Path, scratch: &Path) -> Result<Vec<(StoreId, Tip)>> {
+        let is_served = Embedded::is_in_use(data);
         let source = Embedded::open_copy(data, scratch)?;
-        let copied = self.copy_stores(&source, Vec::new()).await;
+        // A relay may stop or start during the copy. And the source may be a backup itself.
+        let is_served = is_served? || Embedded::is_in_use(data)?;
+        let inherited = Embedded::stores_copied_in_use(data)?;
+        let is_in_use = |store, restriction: Restriction| {
+            inherited.contains(&store) || (is_served && !restriction.is_suspended)
+        };
+        let copied = self.copy_stores(&source, Vec::new(), is_in_use).await;
         source.close().await;
         copied
     }
@@ -77,7 +84,9 @@ impl Making<'_> {
     async fn copy_cluster(&self, cluster: &Clustered) -> Result<Vec<(StoreId, Tip)>> {
         // Asked first, since a store is archived only once etcd has it.
         let archived = cluster.archived_stores().await.map_err(Source)?;
-        self.copy_stores(cluster, archived).await
+        let is_served = cluster.may_have_relays().await.map_err(Source)?;
+        let is_in_use = |_, restriction: Restriction| is_served && !restriction.is_suspended;
+        self.copy_stores(cluster, archived, is_in_use).await
     }
 
     /// `known` are stores that the source has had, whether or not it lists them.
@@ -85,6 +94,7 @@ impl Making<'_> {
         &self,
         source: &dyn Engine,
         mut known: Vec<StoreId>,
+        is_in_use: impl Fn(StoreId, Restriction) -> bool,
     ) -> Result<Vec<(StoreId, Tip)>> {
         let stores = live_stores(source, self.only).await?;
         let restrictions = source.restrictions().await.map_err(Source)?;
@@ -100,6 +110,10 @@ impl Making<'_> {
         });
         contents.expect(&[&stores[..], &known].concat());
         contents.write(self.folder).map_err(unwritable)?;
+        // A store is marked before its copy and unmarked after it, so a run that is cut short errs on the safe side.
+        let (in_use, mut at_rest): (Vec<_>, Vec<_>) =
+            (stores.iter()).partition(|it| is_in_use(**it, restrictions.of(**it)));
+        (self.backup.note_copied_in_use(&in_use, true)).map_err(unwritable)?;
 
         let (mut outcomes, mut deleted) = (Outcomes::default(), restrictions.deleted());
         for store in known {
@@ -109,6 +123,9 @@ impl Making<'_> {
             let copied = self
                 .copy_store(store, source, restrictions.of(store), &mut contents)
                 .await;
+            if copied.is_err() {
+                at_rest.retain(|it| *it != store);
+            }
             let is_deleted = async || {
                 source
                     .restrictions()
@@ -126,7 +143,9 @@ impl Making<'_> {
         for store in deleted {
             self.drop_if_never_copied(store, &mut contents).await?;
         }
-        let listed = contents.write(self.folder).map_err(unwritable);
+        let listed = (contents.write(self.folder))
+            .and_then(|()| self.backup.note_copied_in_use(&at_rest, false))
+            .map_err(unwritable);
         outcomes.finish().and_then(|ends| listed.map(|()| ends))
     }
 

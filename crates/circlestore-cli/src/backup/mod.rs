@@ -64,7 +64,7 @@ pub struct Restore {
     #[arg(long, value_name = "PLACE", conflicts_with_all = ["from", "nothing_lost"])]
     from_mirror: Option<String>,
     /// Nothing was saved after the backup, so take writes at once; otherwise they wait until an
-    /// admin runs `restart`, or every device has connected
+    /// admin runs `restart`. Only for a backup of stopped relays or of suspended stores
     #[arg(long)]
     nothing_lost: bool,
     #[command(flatten)]
@@ -140,6 +140,9 @@ async fn restore_backup(
     is_gated: bool,
 ) -> Result<Vec<(StoreId, Tip)>> {
     let backup = Embedded::open_existing(folder)?;
+    if !is_gated {
+        backup.check_was_not_in_use(logs.store)?;
+    }
     let restore = async |to: &Destination| {
         to.take_folder(&backup, folder, logs.store, |_| is_gated)
             .await
@@ -167,7 +170,7 @@ pub fn move_to_cluster(
         source.require_no_mirror()?;
         let cluster = Clustered::connect_as_destination(&storage).await?;
         let old = match nothing_lost {
-            true => Vec::new(),
+            true => source.check_was_not_in_use(None).map(|()| Vec::new())?,
             false => (source.stores_that_may_be_old().await).map_err(TransferError::Source)?,
         };
         if !old.is_empty() {

@@ -332,14 +332,15 @@ fn a_store_that_was_deleted_and_restored_is_trimmed_again() {
     };
     work_until_trimmed();
     ada.sync();
-    run(&cluster, &["backup", "export", "--store", id, "CLUSTER"]).ok();
+    let export = ["backup", "export", "--store", id, "CLUSTER"];
+    let restore = ["restore", "export", "--nothing-lost", "CLUSTER"];
+    run(&cluster, &export).ok();
+    assert_eq!(run(&cluster, &restore).error(), "BackupMayBeOld");
+    run(&cluster, &["stores", "suspend", id, "CLUSTER"]).ok();
+    run(&cluster, &export).ok();
     delete(&cluster, id, "CLUSTER");
     run(&cluster, &["stores", "reinstate", id, "CLUSTER"]).ok();
-    run(
-        &cluster,
-        &["restore", "export", "--nothing-lost", "CLUSTER"],
-    )
-    .ok();
+    run(&cluster, &restore).ok();
     eventually("it is served", || ada.run(&["sync"]).status.success());
     work_until_trimmed();
 }

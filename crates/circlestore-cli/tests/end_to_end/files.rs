@@ -507,7 +507,6 @@ fn a_backup_names_a_damaged_file_saves_the_rest_and_gets_the_file_once_it_is_men
             ran.stderr
         };
         let restore = |relay: &mut Relay| {
-            relay.kill();
             fs::remove_dir_all(&relay.data).unwrap();
             copy(&["restore", "--nothing-lost"], relay);
             relay.start();
@@ -519,6 +518,7 @@ fn a_backup_names_a_damaged_file_saves_the_rest_and_gets_the_file_once_it_is_men
         assert_fails(&ben, &damaged, "FileNotUploaded");
         assert!(copy(&["backup"], &relay).contains("lacks part of a file"));
         ada.sync();
+        relay.kill();
         assert_eq!(copy(&["backup"], &relay), "");
         restore(&mut relay);
         assert_reads(&cleo, &sound, b"small");

@@ -680,3 +680,36 @@ fn a_copy_of_a_folder_whose_mirror_lagged_takes_no_write() {
     host.admins[1].write("INSERT INTO item (id) VALUES ('on a short log')");
     assert_eq!(host.admins[1].error(&["sync"]), "RelayRestored");
 }
+
+#[test]
+fn a_backup_that_was_made_while_its_stores_took_writes_does_not_pass_for_whole() {
+    let mut host = Host::new(false);
+    let trust = |host: &Host, backup: &str, more: &[&str]| {
+        let _ = fs::remove_dir_all(host.site.path("restored"));
+        let words = ["restore", backup, "--data=restored", "--nothing-lost"];
+        host.run(&[&words, more].concat())
+    };
+    host.restrict_the_first();
+    host.back_up().ok();
+    host.admins[1].write("INSERT INTO item (id) VALUES ('later')");
+    host.admins[1].sync();
+    host.run(&["backup", "second", "--data=backup"]).ok();
+    for backup in ["backup", "second"] {
+        assert_eq!(trust(&host, backup, &[]).error(), "BackupMayBeOld");
+        assert!(!host.site.path("restored").exists());
+        let mut relay = Relay::new(host.site.path(backup)).with(&["--nothing-lost"]);
+        assert_eq!(relay.try_start(), Err("BackupMayBeOld".into()));
+        trust(&host, backup, &["--store", &host.stores[0]]).ok();
+        host.restore(backup).ok();
+    }
+
+    host.relay.kill();
+    host.back_up().ok();
+    trust(&host, "backup", &[]).ok();
+    host.relay.data = host.site.path("restored");
+    host.relay.start();
+    assert_eq!(
+        host.admins[1].invite("ben").rows("SELECT id FROM item"),
+        ["later"]
+    );
+}

@@ -170,6 +170,11 @@ impl Clustered {
         Ok(self.logs.archive.stores().await?)
     }
 
+    /// Whether a relay is running, or the last one did not shut down cleanly.
+    pub async fn may_have_relays(&self) -> Result<bool, EngineError> {
+        Ok(crate::sequencing::has_leases(&self.logs.etcd).await?)
+    }
+
     /// Makes etcd agree with the archive after either has lost data, and returns each store's head.
     /// No relay may run.
     ///

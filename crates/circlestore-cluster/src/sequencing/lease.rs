@@ -276,6 +276,14 @@ impl Watchman {
     }
 }
 
+/// Whether any relay has a lease. That of a killed relay stays until another relay ends it.
+pub(crate) async fn has_leases(etcd: &Etcd) -> Result<bool, Fault> {
+    let any = GetOptions::new().with_prefix().with_limit(1);
+    let txn = Txn::new().and_then([TxnOp::get(LEASES, Some(any))]);
+    etcd.run(txn, 0, |found| Ok(!found.read(0).is_empty()))
+        .await
+}
+
 fn key(relay: &Address) -> String {
     format!("{LEASES}{relay}")
 }

@@ -22,7 +22,7 @@ use futures_util::future::BoxFuture;
 use tokio::{runtime::Handle, sync::watch};
 
 pub(crate) use self::{
-    lease::{LeaseHolder, RENEW_EVERY},
+    lease::{LeaseHolder, RENEW_EVERY, has_leases},
     readiness::Readiness,
     roll::Address,
     serving::PeerServer,

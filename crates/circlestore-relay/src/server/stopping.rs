@@ -20,6 +20,7 @@ pub(super) async fn stop_if_copied(embedded: &Embedded, config: &Config) -> Resu
     let (engine, provenance) = (Arc::new(embedded.clone()), embedded.provenance());
     let unusable = |error| OpenError::Unusable(config.data.clone(), error);
     if config.nothing_lost {
+        embedded.check_was_not_in_use(None)?;
         tracing::warn!(
             "the folder is trusted to lack nothing; leave --nothing-lost out of later starts"
         );

@@ -7,6 +7,7 @@ use rusqlite::{Connection, MAIN_DB, OpenFlags};
 use super::{
     Embedded, OpenError,
     folder::{CHUNK_STORE, DATABASE, MOVING, RETIRED, WITNESS},
+    in_use::IN_USE,
     operating::RESTRICTIONS,
 };
 use crate::engine::EngineError;
@@ -18,6 +19,7 @@ impl Embedded {
     /// A relay trims and deletes, so the list would not stay true of a backup that it serves.
     pub(crate) fn cease_to_be_a_backup(&self) {
         let _ = fs::remove_file(self.path().join(Self::BACKUP_CONTENTS));
+        let _ = fs::remove_file(self.path().join(IN_USE));
     }
 
     /// Opens a folder in order to read it. A mistyped path does not pass for a folder with no stores.

@@ -10,6 +10,7 @@
 //! retired        there once the stores have moved to a cluster
 //! unfinished     there in a backup until one `backup` into it has succeeded
 //! contents       in a backup, its stores and how much it has of each
+//! in-use         in a backup, the stores that could still take writes when they were copied
 //! mirror-copy/   there while a full copy is on its way to or from the mirror
 //! snapshots/ID   each store's latest snapshot
 //! ```
@@ -81,6 +82,12 @@ pub enum OpenError {
          To give the mirror up, start the relay with --leave-mirror {1}"
     )]
     Mirrored(PathBuf, String),
+    /// It was said to lack nothing, and is a backup that was made while this store took writes.
+    #[error(
+        "a relay could still save writes to the store {1} when it was backed up to {0}, so the backup may lack some; leave out \
+         --nothing-lost, or stop the relays or suspend the store, and back up again"
+    )]
+    CopiedInUse(PathBuf, StoreId),
     /// It was written by an earlier or a later version.
     #[error("the log in {0} has format {1}, which this version cannot read; {advice}", advice = advice_on_format(*.1))]
     UnknownFormat(PathBuf, i64),
@@ -98,6 +105,7 @@ impl OpenError {
             Self::Empty(_) => "NoLog",
             Self::Retired(_) | Self::Moving(_) => "FolderRetired",
             Self::Mirrored(..) => "FolderMirrored",
+            Self::CopiedInUse(..) => "BackupMayBeOld",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Unusable(_, EngineError::Full) => "DiskFull",
             Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",

@@ -8,6 +8,7 @@ mod copying;
 mod damage;
 mod folder;
 mod images;
+mod in_use;
 mod mirroring;
 mod operating;
 mod origin;
