@@ -80,14 +80,16 @@ pub(crate) struct Shift {
 }
 
 impl Mirroring {
-    /// Ends only if the place turns out to be another cluster's before it was ever used.
+    /// Ends only if the place turns out to be another cluster's, or to expire its objects, before it was ever used.
     pub async fn run(self) -> MirrorError {
         let relay = Arc::new(self);
         let (logs, mut used, mut reported) = (&relay.engine.logs, None, String::new());
         loop {
             let Err(interruption) = relay.work_a_shift(&mut used).await;
-            if let (Interruption::Mirror(error @ MirrorError::Foreign(_)), None) =
-                (&interruption, used)
+            if let (
+                Interruption::Mirror(error @ (MirrorError::Foreign(_) | MirrorError::Expiring(..))),
+                None,
+            ) = (&interruption, used)
             {
                 return error.clone();
             }

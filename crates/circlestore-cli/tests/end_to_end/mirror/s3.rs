@@ -14,7 +14,7 @@ use super::stories;
 use crate::{
     NOTES, item,
     rig::{
-        Ran, Site, assert_agree, eventually, get,
+        Ran, Site, assert_agree, circlestore, eventually, get,
         mirrors::{Mirror, SECRET, at, listen, start_server, with_a_server},
     },
 };
@@ -216,6 +216,38 @@ fn a_server_that_is_absent_or_ignores_the_condition_is_refused() {
         }
     });
     assert_refused(&site, &at(&site, address), "MirrorUnsafe", "If-None-Match");
+}
+
+#[test]
+fn a_bucket_whose_objects_expire_is_refused() {
+    let (site, (listener, address)) = (Site::new(), listen());
+    thread::spawn(move || {
+        for mut client in listener.incoming().flatten() {
+            let mut request = [0; 1 << 16];
+            let _ = client.read(&mut request);
+            let status = match request.starts_with(b"PUT") {
+                true => "412 Precondition Failed",
+                false => {
+                    "200 OK\r\nlast-modified: Fri, 01 Jan 2027 00:00:00 GMT\r\n\
+                     x-amz-expiration: expiry-date=\"Sun, 31 Jan 2027 00:00:00 GMT\", rule-id=\"monthly\""
+                }
+            };
+            let rest = "etag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n";
+            // Every object but the probe is absent.
+            let is_known = String::from_utf8_lossy(&request).contains("/probe ");
+            let status = if is_known { status } else { "404 Not Found" };
+            let _ = write!(client, "HTTP/1.1 {status}\r\n{rest}");
+            let _ = std::io::copy(&mut client, &mut std::io::sink());
+        }
+    });
+    let mut create = circlestore(&["create-mirror", "--json", "s3://bucket/some/prefix"]);
+    let refused = Ran::of(create.envs(at(&site, address).environment));
+    assert_eq!(refused.error(), "MirrorUnsafe");
+
+    let mut plain = site.relay();
+    site.store(&plain.url, NOTES);
+    plain.stop();
+    assert_refused(&site, &at(&site, address), "MirrorUnsafe", "monthly");
 }
 
 #[test]

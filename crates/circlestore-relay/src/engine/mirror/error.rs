@@ -24,6 +24,11 @@ pub enum MirrorError {
         "the storage at {0} ignores conditional writes (If-None-Match), so two relays could overwrite each other there; choose other storage"
     )]
     Unconditional(String),
+    /// The storage will delete its objects, by this rule.
+    #[error(
+        "a lifecycle rule will delete the objects at {0} ({1}), and the stores could not heal without them; remove the rule, or keep it to other prefixes"
+    )]
+    Expiring(String, String),
     /// The folder has stores, and has never had this mirror.
     #[error(
         "{1} holds stores, and the mirror at {0} is not theirs; to serve the mirror's stores give an empty --data folder, \
@@ -96,7 +101,7 @@ impl MirrorError {
         match self {
             Self::BadPlace(..) | Self::NotCreated(_) => "BadMirror",
             Self::Unavailable(..) => "MirrorUnavailable",
-            Self::Unconditional(_) => "MirrorUnsafe",
+            Self::Unconditional(_) | Self::Expiring(..) => "MirrorUnsafe",
             Self::NotItsFolder(..)
             | Self::NotItsMirror { .. }
             | Self::RolledBack(..)

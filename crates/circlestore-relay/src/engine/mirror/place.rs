@@ -107,6 +107,8 @@ pub struct Place {
     /// What [`Self::named`] would find it by, from any working directory.
     pub(super) address: Option<String>,
     objects: Arc<dyn Objects>,
+    /// Only S3 has one.
+    expiry: Option<s3::Expiry>,
 }
 
 impl Place {
@@ -119,6 +121,7 @@ impl Place {
             name: name.into(),
             address: None,
             objects,
+            expiry: None,
         }
     }
 
@@ -127,9 +130,10 @@ impl Place {
     pub fn named(name: &str, data: &Path) -> Result<Self, MirrorError> {
         let bad = |problem: &str| MirrorError::BadPlace(name.into(), problem.into());
         if let Some(address) = name.strip_prefix("s3://") {
-            let bucket = s3::connect(address).map_err(|problem| bad(&problem))?;
+            let (bucket, expiry) = s3::connect(address).map_err(|problem| bad(&problem))?;
             return Ok(Self {
                 address: Some(name.into()),
+                expiry: Some(expiry),
                 ..Self::new(name, bucket)
             });
         }
@@ -178,7 +182,7 @@ impl Place {
         MirrorError::Damaged(self.name(), problem.into())
     }
 
-    /// Fails unless it takes writes, and honours their condition.
+    /// Fails unless it takes writes, honours their condition, and keeps them.
     pub(crate) async fn check(&self) -> Result<(), MirrorError> {
         let create = || async {
             let created = self.objects.create(PROBE, "circlestore".into()).await;
@@ -186,8 +190,21 @@ impl Place {
         };
         match create().await? && create().await? {
             true => Err(MirrorError::Unconditional(self.name())),
-            false => Ok(()),
+            false => self.check_keeps_objects().await,
         }
+    }
+
+    /// Fails if a lifecycle rule is to delete its objects. A quiet store's full copy may stay for years.
+    pub(super) async fn check_keeps_objects(&self) -> Result<(), MirrorError> {
+        let Some(expiry) = &self.expiry else {
+            return Ok(());
+        };
+        // What the server said earlier may be of a rule that has been removed.
+        expiry.take();
+        if self.get(PROBE).await?.is_none() {
+            self.replace(PROBE, "circlestore".into()).await?;
+        }
+        (expiry.take()).map_or(Ok(()), |rule| Err(MirrorError::Expiring(self.name(), rule)))
     }
 
     /// Whether it holds one relay's mirror, as against a cluster's or none.

@@ -16,7 +16,8 @@ pub(super) async fn until_damaged(shared: &Shared, copy: &FullCopy, next: &mut I
     loop {
         sleep_until(*next).await;
         let outcome = read_back(shared, copy).await;
-        *next = Instant::now() + outcome.as_ref().map_or(AFTER_A_FAILURE, |()| EVERY);
+        let was_read = matches!(outcome, Ok(()) | Err(MirrorError::Expiring(..)));
+        *next = Instant::now() + if was_read { EVERY } else { AFTER_A_FAILURE };
         match outcome {
             Ok(()) => {}
             Err(MirrorError::Damaged(_, problem)) => {
@@ -25,6 +26,10 @@ pub(super) async fn until_damaged(shared: &Shared, copy: &FullCopy, next: &mut I
                     problem,
                     "the mirror is damaged, so it gets a new full copy"
                 );
+            }
+            Err(error @ MirrorError::Expiring(..)) => {
+                shared.metrics.failures.inc();
+                tracing::error!(%error, "the mirror is unsafe");
             }
             Err(error) => tracing::warn!(%error, "the mirror was not read back"),
         }
@@ -45,5 +50,5 @@ async fn read_back(shared: &Shared, copy: &FullCopy) -> Result<(), MirrorError> 
     for span in survey.spans_from(copy.link.number + 1) {
         fetch(place.clone(), vec![span]).await?;
     }
-    Ok(())
+    place.check_keeps_objects().await
 }

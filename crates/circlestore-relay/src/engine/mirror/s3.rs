@@ -4,6 +4,7 @@ use std::{error::Error, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use http_body_util::BodyExt;
+use hyper::HeaderMap;
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::{
     client::legacy::{Client, connect},
@@ -20,6 +21,7 @@ use object_store::{
     path::Path,
     prefix::PrefixStore,
 };
+use parking_lot::Mutex;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
 
 use super::{
@@ -42,18 +44,38 @@ const SOURCES_OF_KEYS: [Key; 6] = [
 ];
 
 /// The storage at `BUCKET/PREFIX`, or what is wrong with that address or with the environment.
-pub(super) fn connect(address: &str) -> Result<Arc<dyn Objects>, String> {
-    Ok(Arc::new(open(address)?))
+pub(super) fn connect(address: &str) -> Result<(Arc<dyn Objects>, Expiry), String> {
+    let expiry = Expiry::default();
+    Ok((Arc::new(open(address, expiry.clone())?), expiry))
+}
+
+/// What the server last said of the lifecycle rule that will delete an object which was put or fetched. It says that
+/// unasked, so the relay needs no right to read the bucket's settings.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Expiry(Arc<Mutex<Option<String>>>);
+
+impl Expiry {
+    /// Returns it, and forgets it.
+    pub fn take(&self) -> Option<String> {
+        self.0.lock().take()
+    }
+
+    fn note(&self, headers: &HeaderMap) {
+        if let Some(rule) = headers.get("x-amz-expiration") {
+            *self.0.lock() = Some(String::from_utf8_lossy(rule.as_bytes()).into());
+        }
+    }
 }
 
 /// The names of the folders that are directly in `BUCKET/PREFIX`, if they can be listed.
 pub(super) async fn folders_in(address: &str) -> Option<Vec<String>> {
-    let listed = open(address).ok()?.list_with_delimiter(None).await.ok()?;
+    let bucket = open(address, Expiry::default()).ok()?;
+    let listed = bucket.list_with_delimiter(None).await.ok()?;
     let names = listed.common_prefixes.iter().filter_map(Path::filename);
     Some(names.map(String::from).collect())
 }
 
-fn open(address: &str) -> Result<impl ObjectStore + use<>, String> {
+fn open(address: &str, expiry: Expiry) -> Result<impl ObjectStore + use<>, String> {
     let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
     let is_allowed = |it: char| it.is_ascii_alphanumeric() || "-._".contains(it);
     if !bucket.starts_with(|it: char| it.is_ascii_alphanumeric()) || !bucket.chars().all(is_allowed)
@@ -75,7 +97,7 @@ fn open(address: &str) -> Result<impl ObjectStore + use<>, String> {
     let bucket = builder
         .with_bucket_name(bucket)
         .with_retry(retries)
-        .with_http_connector(Http::new().map_err(|error| error.to_string())?)
+        .with_http_connector(Http::new(expiry).map_err(|error| error.to_string())?)
         .build()
         .map_err(|error| error.to_string())?;
     Ok(PrefixStore::new(bucket, prefix))
@@ -107,10 +129,11 @@ struct Http(
     Client<HttpsConnector<connect::HttpConnector>, HttpRequestBody>,
     Arc<SharedLink>,
     Arc<Throttle>,
+    Expiry,
 );
 
 impl Http {
-    fn new() -> Result<Self, tokio_rustls::rustls::Error> {
+    fn new(expiry: Expiry) -> Result<Self, tokio_rustls::rustls::Error> {
         let mut roots = RootCertStore::empty();
         roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
         let tls = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
@@ -128,7 +151,7 @@ impl Http {
             .wrap_connector(tcp);
         let mut client = Client::builder(TokioExecutor::new());
         let client = client.pool_timer(TokioTimer::new()).build(connector);
-        Ok(Self(client, Arc::default(), Arc::default()))
+        Ok(Self(client, Arc::default(), Arc::default(), expiry))
     }
 
     /// Returns the answer, and how long to bear with it if it says that the server is busy.
@@ -147,6 +170,7 @@ impl Http {
                 None => break,
             }
         }
+        self.3.note(&head.headers);
         let patience = patience_with(head.status, &bytes);
         Ok((HttpResponse::from_parts(head, bytes.into()), patience))
     }
