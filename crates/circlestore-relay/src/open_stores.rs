@@ -98,7 +98,7 @@ impl OpenStores {
         Ok(Some(store).filter(|store| store.log.head().position.0 > 0))
     }
 
-    /// Says that the engine may be empty only because the relay was given the wrong mirror.
+    /// Says that the engine may lack stores only because the relay was given the wrong mirror.
     pub(crate) fn doubt_the_engine(&self) {
         self.doubts_its_engine.store(true, Ordering::Relaxed);
     }
@@ -109,7 +109,7 @@ impl OpenStores {
     }
 
     /// What a device is told if its store was not found. One that hears that its store is unknown may found it anew.
-    pub(crate) async fn reason_for_absence(&self, has_read: Position) -> CloseReason {
+    pub(crate) async fn reason_for_absence(&self, id: StoreId, has_read: Position) -> CloseReason {
         if has_read == Position::START || !self.doubts_its_engine.load(Ordering::Relaxed) {
             return CloseReason::UnknownStore;
         }
@@ -122,7 +122,17 @@ impl OpenStores {
                 self.wrong_engine.notify_one();
                 CloseReason::Unavailable
             }
-            (Ok(_), Ok(_)) => CloseReason::UnknownStore,
+            (Ok(_), Ok(restrictions)) if restrictions.of(id).is_deleted => {
+                CloseReason::UnknownStore
+            }
+            // The relay has stores of its own by now, and goes on serving them.
+            (Ok(_), Ok(_)) => {
+                tracing::error!(
+                    store = %id,
+                    "a device has a store that this relay lacks; check --mirror, and if it is right run `circlestore create-mirror` and restart"
+                );
+                CloseReason::Unavailable
+            }
             _ => CloseReason::Unavailable,
         }
     }

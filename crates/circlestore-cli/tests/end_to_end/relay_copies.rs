@@ -647,6 +647,23 @@ fn an_empty_relay_calls_no_store_unknown_on_a_mirror_that_it_has_founded_unasked
     assert_eq!(ben.error(&["sync"]), "UnknownStore");
 }
 
+#[test]
+fn a_new_store_does_not_make_a_relay_sure_of_a_mirror_that_it_has_founded_unasked() {
+    let (mut host, newer) = (Host::new(true), Site::new());
+    host.start_anew_with("disk/elsewhere").unwrap();
+    let dan = newer.store(&host.relay.url, NOTES);
+    // The second start has a new disk again, and heals from that mirror.
+    for _ in 0..2 {
+        let error = host.admins[0].error(&["sync", "--timeout=5"]);
+        assert_ne!(error, "UnknownStore");
+        dan.sync();
+        host.start_anew_with("disk/elsewhere").unwrap();
+    }
+    host.run(&["create-mirror", "disk/elsewhere"]).ok();
+    host.start_anew_with("disk/elsewhere").unwrap();
+    assert_eq!(host.admins[0].error(&["sync"]), "UnknownStore");
+}
+
 /// On loopback, such a start is the same as a relay's first. See `journal/bugs/known-28-an-unmounted-mirror-is-founded-anew.md`.
 #[test]
 #[should_panic(expected = "it has founded a new mirror")]

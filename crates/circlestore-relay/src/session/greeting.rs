@@ -84,7 +84,7 @@ pub(super) async fn greet(
     };
     let Some(store) = store else {
         return Err(stores
-            .reason_for_absence(hello.roster.position)
+            .reason_for_absence(hello.store, hello.roster.position)
             .await
             .into());
     };

@@ -4,7 +4,7 @@
 
 use super::{
     MirrorError, Place,
-    layout::{CLUSTER, CREATED, Survey},
+    layout::{CLUSTER, CREATED, Survey, UNASKED},
 };
 use crate::engine::{Embedded, Engine};
 
@@ -13,17 +13,14 @@ use crate::engine::{Embedded, Engine};
 pub(crate) enum Certainty {
     /// The folder has stores, by which the claim judges the place, or the operator has said so.
     Known,
-    /// The relay's stores may be in a mirror elsewhere, so while it has none it must not call any unknown.
+    /// The relay's stores may be in a mirror elsewhere, so it must not call any unknown.
     Assumed,
 }
 
 impl Place {
     /// Records the operator's word that a relay with no store may keep its mirror here.
     pub async fn create_mirror(&self) -> Result<(), MirrorError> {
-        if self.get(CLUSTER).await?.is_some() {
-            return Err(MirrorError::Foreign(self.name()));
-        }
-        self.check().await?;
+        self.check_may_be_founded().await?;
         self.replace(CREATED, "circlestore".into()).await
     }
 
@@ -35,19 +32,30 @@ impl Place {
     ) -> Result<Certainty, MirrorError> {
         let stores = local.stores().await;
         let has_stores = !stores.map_err(|error| local.unusable(error))?.is_empty();
-        if has_stores || self.get(CREATED).await?.is_some() {
+        if self.get(CREATED).await?.is_some() {
             return Ok(Certainty::Known);
         }
-        match (self.is_a_relays().await?, is_for_real_users) {
-            (true, true) => Ok(Certainty::Known),
-            (true, false) => Ok(Certainty::Assumed),
-            (false, false) => self
-                .check_is_not_misspelt(local.path())
-                .await
-                .map(|()| Certainty::Assumed),
-            // A mirror that has only lost its floor is no empty place.
-            (false, true) if Survey::take(self).await?.end().is_some() => Ok(Certainty::Known),
-            (false, true) => Err(MirrorError::NotCreated(self.name())),
+        // A store that has been created here since does not show that there were none before.
+        if !is_for_real_users && self.get(UNASKED).await?.is_some() {
+            return Ok(Certainty::Assumed);
+        }
+        // A mirror that has only lost its floor is no empty place.
+        if has_stores || self.is_a_relays().await? || Survey::take(self).await?.end().is_some() {
+            return Ok(Certainty::Known);
+        }
+        if is_for_real_users {
+            return Err(MirrorError::NotCreated(self.name()));
+        }
+        self.check_is_not_misspelt(local.path()).await?;
+        self.check_may_be_founded().await?;
+        self.replace(UNASKED, "circlestore".into()).await?;
+        Ok(Certainty::Assumed)
+    }
+
+    async fn check_may_be_founded(&self) -> Result<(), MirrorError> {
+        match self.get(CLUSTER).await? {
+            Some(_) => Err(MirrorError::Foreign(self.name())),
+            None => self.check().await,
         }
     }
 }

@@ -9,6 +9,7 @@
 //! probe                       shows that the storage honours conditional writes
 //! identity                    in a folder, tells it from the bare mount point
 //! created                     says that an operator has chosen this place for a new mirror
+//! unasked                     says that a relay with no store founded the mirror without that word
 //! left                        says that its relay has gone on without it
 //! ```
 //!
@@ -34,6 +35,7 @@ const FLOOR: &str = "floor";
 /// Only a cluster's mirror has this object.
 pub(crate) const CLUSTER: &str = "cluster";
 pub(super) const CREATED: &str = "created";
+pub(super) const UNASKED: &str = "unasked";
 pub(super) const LEFT: &str = "left";
 pub(super) const BATCHES: &str = "batches";
 pub(super) const PACKS: &str = "packs";
