@@ -29,7 +29,7 @@ cluster:
 mirror:
   # s3://BUCKET/PREFIX
   place: ""
-  # A single relay does not start without a place, unless this accepts that a lost volume loses saved writes.
+  # A single relay needs a place, and so does a cluster with no synchronous standby, unless this accepts that a lost volume loses saved writes.
   none: false
   # A Secret of AWS_ variables.
   secret: ""

@@ -20,7 +20,7 @@ pub struct RelayArguments {
     storage: ClusterStorage,
     #[command(flatten)]
     peering: Peering,
-    /// Serve real users without a mirror, although a lost disk then loses saved writes
+    /// Serve real users without a mirror or, in a cluster, a synchronous standby, although a lost disk then loses saved writes
     #[arg(long)]
     no_mirror: bool,
 }
@@ -48,13 +48,21 @@ pub fn run(
         );
         stop.forever().next();
     };
+    let lacks_a_mirror = config.is_for_real_users() && config.mirror.place.is_none() && !no_mirror;
     if storage.is_named() {
         if config.mirror.lag_ms > 0 || config.mirror.leave.is_some() {
             let problem = "--mirror-lag and --leave-mirror are for a single relay; a cluster needs only --mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
         let clustered = runtime.block_on(ClusteredRelay::start(config, &storage, &peering))?;
-        let told = stop_on(clustered.refusal(), &runtime, stopper);
+        let (refusal, no_standby) = (clustered.refusal(), clustered.lack_of_a_standby());
+        let refusal = async move {
+            tokio::select! {
+                refusal = refusal => refusal,
+                refusal = no_standby, if lacks_a_mirror => refusal,
+            }
+        };
+        let told = stop_on(refusal, &runtime, stopper);
         serve_until_stopped(clustered.relay());
         runtime.block_on(clustered.shutdown());
         if let Ok(refusal) = told.try_recv() {
@@ -65,7 +73,7 @@ pub fn run(
             let problem = "--data is a URL, and must be a folder; for a copy in S3, add --mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }
-        if config.is_for_real_users() && config.mirror.place.is_none() && !no_mirror {
+        if lacks_a_mirror {
             let problem = "without a mirror, a lost disk loses saved writes; add --mirror PLACE, or accept that with --no-mirror";
             return Err(CommandFailure::Usage(problem.into()));
         }

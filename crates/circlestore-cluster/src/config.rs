@@ -156,6 +156,12 @@ pub enum JoinClusterError {
     /// The address for other relays cannot be used.
     #[error("cannot listen on {0}: {1}; choose another address with --peer-listen")]
     Listen(SocketAddr, #[source] io::Error),
+    /// Nothing has a second copy of the archive.
+    #[error(
+        "PostgreSQL waits for no standby, so a lost disk or a failover loses saved writes; set synchronous_standby_names, \
+         add --mirror PLACE, or accept that with --no-mirror"
+    )]
+    NoStandby,
     /// Another version wrote the logs.
     #[error(transparent)]
     Format(#[from] UnknownFormat),
@@ -180,6 +186,7 @@ impl JoinClusterError {
             | Self::Files(_)
             | Self::EtcdUrl(..)
             | Self::PostgresUrl(_)
+            | Self::NoStandby
             | Self::Unadvertised(_) => "BadCluster",
             Self::Tls(_) | Self::PostgresTls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",

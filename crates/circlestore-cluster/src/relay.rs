@@ -135,6 +135,21 @@ impl ClusteredRelay {
         }
     }
 
+    /// Ends if PostgreSQL's primary, when it first answers, turns out to wait for no standby. Once etcd has been
+    /// trimmed, saved writes would then be on one disk.
+    pub fn lack_of_a_standby(&self) -> impl Future<Output = JoinClusterError> + use<> {
+        let logs = self.logs.clone();
+        async move {
+            loop {
+                match logs.archive.has_a_synchronous_standby().await {
+                    Ok(true) => std::future::pending().await,
+                    Ok(false) => return JoinClusterError::NoStandby,
+                    Err(_) => sleep(4 * RENEW_EVERY).await,
+                }
+            }
+        }
+    }
+
     /// Hands its stores to other sequencers, answers what it has taken, sends its devices away, and
     /// leaves.
     pub async fn shutdown(mut self) {

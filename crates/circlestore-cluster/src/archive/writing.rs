@@ -33,6 +33,15 @@ const KEY_BYTES: usize = 48;
 type Addition<'a> = (StoreId, &'a [Arc<FullRecord>]);
 
 impl Archive {
+    /// Whether the primary waits for a standby. Without one, no change is on two disks when it returns.
+    pub async fn has_a_synchronous_standby(&self) -> Result<bool, Fault> {
+        let ask = |node: ArchiveConnection| async move {
+            let select = "SELECT current_setting('synchronous_standby_names') <> ''";
+            Ok(node.one(select, &[]).await?.try_get(0)?)
+        };
+        self.on_primary(BULK_PACE, ask).await
+    }
+
     /// For each store, adds those of the records that follow what the archive holds, and returns where it
     /// then ends. Given none, it confirms that end on two disks. Any number of relays may do this at once.
     pub async fn extend(
