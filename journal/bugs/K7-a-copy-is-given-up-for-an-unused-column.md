@@ -11,7 +11,6 @@ Status: partly fixed.
 **Fix.** The device looks at the circle's rows (`sync/recovery/lost_columns.rs`). It carries the copy over if each lost column holds only its default, and the circle has no conflict or deleted row from after the cut.
 
 A copy is still only listed if it has such a value or record, or if the migration added a table or a `first` column for circles. Its digest may then cover something that the resumed schema cannot hold.
-The same goes for a default that is not written as SQLite would quote it, such as `TRUE`.
 
 **Test.** `attacks/resuming/lost_columns.rs`. `a_circles_copy_outlasts_a_lost_column_that_it_has_used` is expected to fail.
 

@@ -100,7 +100,7 @@ impl Table {
     ///
     /// # Panics
     /// If there is no memory for an empty database.
-    pub(crate) fn earlier_value(&self, id: ColumnId) -> Value {
+    pub fn earlier_value(&self, id: ColumnId) -> Value {
         let column = &self.columns[id];
         let default = column
             .default

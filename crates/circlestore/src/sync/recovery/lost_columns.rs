@@ -23,16 +23,12 @@ pub(super) fn may_be_in_use(
     let Some(schema) = schema.filter(|it| it.adds_to_circles_between(cut, last)) else {
         return Ok(false);
     };
-    let any = |sql: String| -> Result<bool> {
-        let sql = format!("{sql} LIMIT 1");
-        Ok(!(database.select(&sql, [circle.to_string()], |_| Ok(()))?).is_empty())
-    };
     // These records are written under the schema of their time, and the digest covers them.
     for records in ["circlestore_conflicts", "circlestore_deletions"] {
         let after = cut.0;
-        if any(format!(
-            "SELECT 1 FROM {records} WHERE audience = ? AND position > {after}"
-        ))? {
+        let sql =
+            format!("SELECT 1 FROM {records} WHERE audience = ? AND position > {after} LIMIT 1");
+        if !(database.select(&sql, [circle.to_string()], |_| Ok(()))?).is_empty() {
             return Ok(true);
         }
     }
@@ -44,7 +40,8 @@ pub(super) fn may_be_in_use(
             quote(&table.name),
             quote(&table.columns[audience.column].name),
         );
-        for column in (table.columns.iter()).filter(|it| cut < it.since && it.since <= last) {
+        let columns = table.columns.iter().enumerate();
+        for (id, column) in columns.filter(|(_, it)| cut < it.since && it.since <= last) {
             // A new table's keys and a `first` column's versions can outlast their values.
             let values_tell = table.since <= cut
                 && table.past.dropped.is_none()
@@ -53,19 +50,13 @@ pub(super) fn may_be_in_use(
             if !values_tell {
                 return Ok(true);
             }
-            let sql =
-                "SELECT coalesce(dflt_value, 'NULL') FROM pragma_table_info(?) WHERE name = ?";
-            let place = (&table.name, &column.name);
-            let Some(default): Option<String> =
-                database.select(sql, place, |row| row.get(0))?.pop()
-            else {
-                return Ok(true);
-            };
-            // Literals are compared, so that no collation or affinity passes another value off as the default.
-            let (column, default) = (quote(&column.name), default.replace('\'', "''"));
-            if any(format!(
-                "SELECT 1 FROM {name} WHERE {audience} = ? AND quote({column}) <> '{default}'"
-            ))? {
+            // This is the value that the digest leaves out. No collation or affinity may pass another off as it.
+            let (column, default) = (quote(&column.name), table.earlier_value(id));
+            let sql = format!(
+                "SELECT 1 FROM {name} WHERE {audience} = ?1
+                 AND (typeof({column}) <> typeof(?2) OR +{column} IS NOT ?2 COLLATE BINARY) LIMIT 1"
+            );
+            if !(database.select(&sql, (circle.to_string(), default), |_| Ok(()))?).is_empty() {
                 return Ok(true);
             }
         }

@@ -43,6 +43,10 @@ fn a_circles_copy_outlasts_a_lost_column_that_it_never_used() {
         "extra",
         "extra TEXT NOT NULL DEFAULT 'it''s'",
         "extra INTEGER DEFAULT 0",
+        "extra BOOLEAN NOT NULL DEFAULT FALSE",
+        "extra INTEGER DEFAULT '0'",
+        "extra REAL DEFAULT 0",
+        "extra TEXT DEFAULT 7",
     ] {
         let ben = late_member_after_losing(column, &[]);
         assert_eq!(texts(&ben, NOTES), ["dose"], "{column}");
@@ -54,6 +58,13 @@ fn a_value_in_a_lost_column_stays_listed_although_it_collates_like_the_default()
     let edit = "UPDATE note SET extra = 'NONE'";
     let ben = late_member_after_losing("extra TEXT COLLATE NOCASE DEFAULT 'none'", &[edit]);
     let listed = "SELECT 1 FROM circlestore_voided_rows WHERE instr(content, 'NONE')";
+    assert_eq!(column(&ben, listed).len(), 1);
+}
+
+#[test]
+fn a_value_in_a_lost_column_stays_listed_although_it_is_the_same_number_as_the_default() {
+    let ben = late_member_after_losing("extra DEFAULT 0", &["UPDATE note SET extra = 0.0"]);
+    let listed = "SELECT 1 FROM circlestore_voided_rows WHERE instr(content, '0.0')";
     assert_eq!(column(&ben, listed).len(), 1);
 }
 
