@@ -13,6 +13,7 @@ Status: partly fixed.
 - A relay for real users, with no store, refuses an empty place that lacks the mark. Such a relay is one that may not start without `--mirror` or `--no-mirror`.
 - A relay on loopback still starts, so that trials and tests need no further step. It first looks for an unmounted disk, and for a mirror with nearly the same name.
   While it has no store, it does not tell a device that has read a log that its store is unknown, since the founder's would found it anew. It exits as `BadMirror`.
+  Once it has a store, it [turns such a device away](../operators-warnings.md#a-mirror-that-was-founded-unasked).
 - A folder with no store is not bound to its mirror, so the relay heals once it is given the right place.
 
 Other rules were weighed. A flag of `relay` would stay in the service's file until the day that it matters. Refusing whenever the bucket holds any mirror would stop every second relay that shares one.

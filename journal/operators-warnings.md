@@ -1,0 +1,51 @@
+# Turning an operator's warnings into defaults
+
+**Problem.** The manual had sentences of the form "never do this". Where ignoring one loses data or gives a wrong answer, the program should act on it by itself.
+Each was asked one question: what evidence does the program have that the warning is being ignored?
+
+## `--nothing-lost`
+
+The manual said to use it only after a shutdown. The likely misuse is to restore last night's backup with it, in order to skip the restart.
+
+| option | why not, or why |
+| --- | --- |
+| Require a mark that the relay writes when it shuts down. | A killed relay has lost nothing and leaves no mark, nor does any earlier version. |
+| Have `restore` compare with the original folder. | That is gone when it matters. |
+| **Have `backup` note which stores a relay could still write to.** | Chosen. It has proof: the folder's lock, or a cluster's leases. |
+
+`restore`, `move` and `relay` refuse the flag for such a store, as `BackupMayBeOld`. A suspended store counts as at rest, since that is how one is exported.
+
+The flag is still the operator's word in these cases:
+
+- A relay was started after the backup, or a suspended store took a change of members.
+- The folder was copied by another tool. A copy of a running relay's folder has the same bytes as one of a killed relay's.
+- The backup was made by an earlier version.
+
+## Objects that expire
+
+A quiet relay never rewrites its full copy, so a lifecycle rule deletes it. Reading the bucket's rules needs another permission, and a parser for their filters.
+S3 also names the rule in the header `x-amz-expiration` of each object that it covers. So a relay fetches its probe when it starts, and again daily.
+It misses a rule that spares the probe, such as one for large objects only, and a server that sends no such header. The daily reading back then finds the damage.
+
+## A synchronous standby
+
+A cluster's relay for real users now has the rule of a single one: it needs a second copy, or `--no-mirror`. It reads `synchronous_standby_names` when the primary first answers, since it must be able to start while PostgreSQL is down.
+Refusing always would shut out providers that replicate the disk, and trials on one machine. It does not notice a standby that is given up later.
+
+## A mirror that was founded unasked
+
+A relay on loopback founds a mirror in any empty place. It doubted that place only until its first store was created. After that, devices of the true mirror's stores heard `UnknownStore`, which lets a founder start her store anew.
+The place now keeps a mark of how it was founded, and the doubt lasts until `create-mirror`. Requiring that command on loopback too would be simpler, but would stop every trial and test that follows the released manual.
+
+## Warnings that stay
+
+| warning | why |
+| --- | --- |
+| Run one relay for each mirror. | The later relay already fences the earlier one, which acknowledges nothing more. Two supervisors cost time, and refusing the second start would also refuse a takeover from a hung machine. |
+| Never start from a disk's snapshot. | With a mirror the relay heals, and without one [it cannot tell](what-a-lost-log-must-cost.md). Real users get that risk only by `--no-mirror` or `--mirror-lag`, and neither is a default. |
+| Do not restart a second machine. | Its nodes wait at the gate until the third is back, so this costs time and no data. A reboot or a supervisor does not ask the tool, so a refusal would not prevent it. |
+| Behind a proxy, set `--name`, limit who creates stores, and shorten the heartbeat. | A relay on loopback cannot tell a public proxy from a developer's own, and `--dev` would add a flag to the quick start. **This one can still lose data,** since such a relay needs no mirror until it has a name or a token. |
+| Set quotas and limits on connections. | A full disk leaves writes `pending`, and loses none. Users already have daily budgets, and any default quota would stop some honest store. |
+| Keep taking backups. | A mirror covers the loss of a disk, and a backup the operator's own `stores delete --yes` or the loss of both copies. History in the mirror would keep what trimming and deleting promise to erase. |
+| A desktop's folder is in the clear. | It is readable only by its owner, and a key must come from outside it, which the quick start has no place for. A key from the system's keyring would do on desktops, and is not done. |
+| Never find a circle by its name. | The commands already refuse a name that fits two circles. An app's `WHERE name = ?` is plain SQL, and the library cannot tell it from a search box. |
