@@ -406,6 +406,30 @@ async fn a_full_relay_refuses_sessions_but_stays_healthy_and_a_slow_request_is_d
     assert_eq!(http(&relay, "GET /hea").await, "");
 }
 
+/// The places that a full relay keeps for health checks are few, so requests that never come cannot use up its files.
+#[tokio::test]
+async fn a_connection_beyond_the_spare_places_ends_the_oldest_that_has_made_no_request() {
+    let folder = tempdir().unwrap();
+    let limits = Limits {
+        max_connections: 1,
+        // Only the limit can end a connection, then.
+        handshake_ms: 3_600_000,
+        ..Limits::default()
+    };
+    let config = Config {
+        limits,
+        ..config(folder.path())
+    };
+    let relay = Relay::start(config).await.unwrap();
+    let mut silent = Vec::new();
+    // One more than the session's place and the eight spare ones.
+    for _ in 0..10 {
+        silent.push(TcpStream::connect(relay.local_addr()).await.unwrap());
+    }
+    let end = tokio::time::timeout(Duration::from_secs(100), silent[0].read_u8()).await;
+    assert!(matches!(end, Ok(Err(_))), "{end:?}");
+}
+
 /// Its memory goes only with the connection, which the relay keeps for a while so that the refusal is read.
 #[tokio::test]
 async fn a_strangers_large_message_keeps_its_place_until_her_connection_is_closed() {
