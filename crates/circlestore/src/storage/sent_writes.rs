@@ -79,7 +79,30 @@ pub(super) fn keep(
         Vec::from_iter(item.hashes_before.iter().flat_map(|it| it.0)),
     );
     database.run(sql, row)?;
+    empty_parts_on_failed_moves(database, item)?;
     forget_some_old(database).map(drop)
+}
+
+/// A part that builds on a move which has not applied went out empty, and is kept so. What it has read of the moved
+/// rows is of an audience in which the write has no part, and must not outlast that audience's purge.
+fn empty_parts_on_failed_moves(database: &Database, item: &Item) -> Result<()> {
+    let Task::Write(write) = &item.task else {
+        return Ok(());
+    };
+    let unapplied = database.outbox.dependencies_of(write).map(|(_, id)| id);
+    let moves = Vec::from_iter(unapplied.filter(|it| item.task.awaits_the_move(*it)));
+    if moves.is_empty() {
+        return Ok(());
+    }
+    let mut draft = draft_of(database, item.seq)?;
+    for part in draft.parts.values_mut() {
+        if part.after.iter().any(|it| moves.contains(it)) {
+            *part = part.emptied();
+            part.withdrawn_for.get_or_insert(Loss::DependsOnLostWrite);
+        }
+    }
+    let sql = "UPDATE circlestore__sent_writes SET draft = ? WHERE seq = ?";
+    database.run(sql, (draft.encode(), item.seq)).map(drop)
 }
 
 /// A move or a restore that has lost has nothing to send again. Its rows may have come from an audience in which it

@@ -151,3 +151,34 @@ fn a_move_gets_out_of_a_circle_in_which_another_member_keeps_writing() {
     let moved = column(&ann, "SELECT circle FROM med WHERE id = 'm'");
     assert_eq!(moved, [new.to_string().into()]);
 }
+
+#[test]
+fn what_a_write_has_read_of_a_row_whose_move_is_rejected_goes_with_the_circle() {
+    let (mut ward, ben) = crate::backups::Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let table =
+        "CREATE TABLE med (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, drug TEXT,
+                     dose INTEGER, PRIMARY KEY (circle, id))";
+    ada.migrate(table).unwrap();
+    ward.stage.sync(&[&ada, &ben]);
+    let [old, new] = [(); 2].map(|()| ward.stage.circle(&ada, &[&ben]));
+    run(
+        &ada,
+        &format!("INSERT INTO med VALUES ('{old}', 'm', 'warfarin', 1)"),
+    );
+    ward.stage.sync(&[&ada, &ben]);
+
+    ben.move_row("med", &["m".into()], old.into(), new.into())
+        .unwrap();
+    let edit = ben.transaction(|it| it.strict().and(it.execute("UPDATE med SET dose = 2", &[])));
+    ada.remove_members(old, &[ben.user().unwrap()]).unwrap();
+    ward.stage.sync(&[&ada, &ben, &ben]);
+    let outcome = crate::backups::outcome(&ben, edit.unwrap().write.unwrap());
+    assert_eq!(outcome, "lost DependsOnLostWrite");
+    let kept = "SELECT count(*), total(instr(draft, CAST('warfarin' AS BLOB))) FROM circlestore__sent_writes";
+    let folder = rusqlite::Connection::open(ward.path("ben")).unwrap();
+    assert_eq!(
+        folder.query_one(kept, [], |row| row.try_into()),
+        Ok((1, 0.0))
+    );
+}
