@@ -288,6 +288,32 @@ fn damage_that_no_reload_can_mend_stays_named_and_is_not_encrypted() {
 }
 
 #[test]
+fn damage_in_the_middle_of_a_long_value_or_to_a_pages_last_sector_is_named() {
+    let lose_the_end: Damage = |page, start| {
+        change_the_dose(page, start);
+        page[4096 - 512..].fill(0);
+    };
+    for (padding, damage) in [(9000, change_the_dose as Damage), (0, lose_the_end)] {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(
+            &relay.url,
+            "CREATE TABLE log (id INTEGER PRIMARY KEY, body TEXT)",
+        );
+        let padding = "x".repeat(padding);
+        ada.write(&format!(
+            "INSERT INTO log (body) VALUES ('{padding}dose 10{padding}')"
+        ));
+        ada.sync();
+        damage_pages_with(&ada, "dose 10", damage);
+        assert_eq!(
+            ada.error(&["sql", "SELECT body FROM log"]),
+            "DatabaseDamaged"
+        );
+    }
+}
+
+#[test]
 fn another_sqlite_that_reads_a_plain_folder_and_moves_its_log_damages_nothing() {
     let site = Site::new();
     let relay = site.relay();
@@ -295,8 +321,10 @@ fn another_sqlite_that_reads_a_plain_folder_and_moves_its_log_damages_nothing() 
     let other = rusqlite::Connection::open(ada.folder.join("circlestore.db")).unwrap();
     other.execute_batch("SELECT * FROM item").unwrap();
     ada.write(&many_items("a", 50, 1000));
+    ada.write("DELETE FROM item WHERE rowid % 3 <> 0");
+    let left = ada.count("item");
     drop(other);
-    assert_eq!(ada.count("item"), 50);
+    assert_eq!(ada.count("item"), left);
     assert_eq!(ada.ok(&["doctor"])["intact"], true);
 }
 

@@ -3,12 +3,14 @@
 //! A new database reserves eight bytes of each page, which SQLite leaves alone. A VFS fills them when a page is written
 //! to the database's file, and checks and clears them when it is read. The write-ahead log has checksums of its own,
 //! and its pages have zeros there. Another SQLite that only reads may move that log into the file, so a page with
-//! no checksum passes, unless it is all zeros. A page that another program has changed does not pass.
+//! no checksum passes, unless zeros have plainly taken its end. A page that another program has changed does not pass.
 
 use std::{
+    borrow::Cow,
     ffi::{CStr, c_char, c_int, c_void},
     fs::File,
     io::{self, BufReader, Read},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
     ptr, slice,
@@ -20,6 +22,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const VFS: &CStr = c"circlestore-checksums";
 const CHECKSUM_BYTES: usize = 8;
+const SECTOR_BYTES: usize = 512;
+/// The first byte of an index's leaf, and of a table's.
+const LEAF_KINDS: [u8; 2] = [10, 13];
+/// The fields of the header that SQLite's backup changes in its copy: the journal's mode, two counters and a version.
+const SET_BY_A_BACKUP: [Range<usize>; 4] = [18..20, 24..28, 40..44, 92..100];
 /// As much of SQLite's header as has the size of a page and of its reserved end: <https://sqlite.org/fileformat.html>.
 type Header = [u8; 21];
 
@@ -31,15 +38,40 @@ fn checked_page_size(header: &Header) -> Option<usize> {
 
 /// It is never zero. The offset counts, so that a page in the wrong place fails too.
 fn checksum(page: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
-    (xxh3_64_with_seed(&page[..page.len() - CHECKSUM_BYTES], offset) | 1).to_le_bytes()
+    let mut content = Cow::Borrowed(&page[..page.len() - CHECKSUM_BYTES]);
+    if offset == 0 {
+        for field in SET_BY_A_BACKUP {
+            content.to_mut()[field].fill(0);
+        }
+    }
+    (xxh3_64_with_seed(&content, offset) | 1).to_le_bytes()
 }
 
 fn is_sound(page: &[u8], offset: u64) -> bool {
     let (content, stored) = page.split_at(page.len() - CHECKSUM_BYTES);
     match stored == [0; CHECKSUM_BYTES] {
-        true => content.iter().any(|it| *it != 0),
+        true => content.iter().any(|it| *it != 0) && !has_lost_its_last_sector(page),
         false => stored == checksum(page, offset),
     }
+}
+
+/// Whether a leaf of a b-tree ends in a sector of zeros, where it should have cells. That takes its checksum too.
+fn has_lost_its_last_sector(page: &[u8]) -> bool {
+    let start = page.len() - SECTOR_BYTES;
+    if !LEAF_KINDS.contains(&page[0]) || page[start..].iter().any(|it| *it != 0) {
+        return false;
+    }
+    let number = |at: usize| {
+        let bytes = page.get(at..).and_then(<[u8]>::first_chunk);
+        bytes.map_or(0, |it| usize::from(u16::from_be_bytes(*it)))
+    };
+    // Cells fill a page from its end. Deleted ones leave a rising chain of free blocks, each of which has its size.
+    let (mut free, cells) = (number(1), number(3));
+    while number(free) > free && free > 0 {
+        free = number(free);
+    }
+    let ends_free = free > 0 && free + number(free + 2) >= page.len() - CHECKSUM_BYTES;
+    cells > 0 && !ends_free
 }
 
 fn stamp(page: &mut [u8], offset: u64) {
@@ -186,6 +218,7 @@ unsafe extern "C" fn open(
                     iVersion: real.iVersion.min(2),
                     xRead: Some(read),
                     xWrite: Some(write),
+                    xDeviceCharacteristics: Some(characteristics),
                     ..*real
                 },
                 real,
@@ -196,6 +229,12 @@ unsafe extern "C" fn open(
         }
         code
     }
+}
+
+/// SQLite would read the middle of a long value without the rest of its page, and so pass by the check.
+unsafe extern "C" fn characteristics(file: *mut ffi::sqlite3_file) -> c_int {
+    let real = unsafe { ((*state_of(file)).real.xDeviceCharacteristics).map_or(0, |it| it(file)) };
+    real & !ffi::SQLITE_IOCAP_SUBPAGE_READ
 }
 
 unsafe fn really_read(file: *mut ffi::sqlite3_file, bytes: &mut [u8], offset: i64) -> c_int {
