@@ -1,5 +1,7 @@
 # Keys that pass to other rows
 
+This is how format 8 works. From format 9 [each row has an identity](row-identity.md).
+
 A write is its net changes, by primary key. A swap of two keys is then two updates, and a delete followed by a renumbering is one update and the wrong delete.
 Independent testing gave one patient's insulin to another in three ways: by a dependent edit, a rival's new child, and an undo.
 

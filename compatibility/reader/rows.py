@@ -10,6 +10,12 @@ from keys import derive, unseal
 
 
 def read_body(body, is_of_store, format):
+    identities = None
+    if body[1:3] == b"\x80\x00" and body[0] in (0, 9):
+        assert format >= 9
+        cursor = Cursor(body[3:])
+        identities = cursor.read("Identities")
+        body = body[:1] + cursor.data[cursor.at :]
     cursor = Cursor(body)
     kind, content = cursor.read("PartBody")
     if kind == "RetiringChanges":
@@ -17,6 +23,8 @@ def read_body(body, is_of_store, format):
         # They differ only in the store's digest, which this reader does not compute.
         kind = "Changes"
     if kind == "Changes":
+        if identities:
+            content["identities"] = identities
         content |= cursor.read("Earlier") if cursor.has_more() else {"after": []}
         if content["after"]:
             content["losses_seen"] = cursor.read("LossesSeen")
@@ -44,12 +52,17 @@ class Audience:
     def __init__(self, name):
         self.name, self.rows, self.losses = name, {}, []
         self.records: list[bytes] = []
+        # From format 9: the `Born` of each primary key. None stands for zeros.
+        self.borns: dict[tuple, bytes | None] = {}
 
-    def fold(self, position, changes, origin: tuple[bytes, bytes] | None = None, format: int = 7):
+    def fold(self, position, changes, origin: tuple[bytes, bytes] | None = None, format: int = 7, identities: dict | None = None):
         """From format 7, `origin` has the write and its user, under which its deleted rows are filed."""
-        rows = dict(self.rows)
-        for kind, change in changes:
+        rows, borns = dict(self.rows), dict(self.borns)
+        named = [it["born"] for count, it in (identities or {}).get("changes", ()) for _ in range(count)]
+        for (kind, change), born in zip(changes, named + [None] * len(changes)):
             key = (change["table"], (change.get("key") or change["values"])[0])
+            if kind == "Insert" and origin and format >= 9:
+                borns[key] = born["bytes"] if born else origin[0]
             if kind == "Insert" and key in rows:
                 self.losses.append((position, "DuplicateKey"))
                 return
@@ -67,13 +80,15 @@ class Audience:
         for key in gone:
             deleted = (key[0], list(enumerate(self.rows[key], int(self.name != "store"))), [], None, position)
             content = encode("(TableId, [(ColumnId, Value)], [(ColumnId, Value)], (bool, bool)?, Position)", deleted)
+            if format >= 9:
+                content += encode("Identity", {"born": {"bytes": borns.pop(key, None)}, "values": [], "parents": []})
             filed.append((TABLES[key[0]], "delete", content))
-        if format >= 8:
+        if format == 8:
             filed += sorted(("", "vacated", self.vacated(position, key[0], self.rows[key])) for key in gone)
         for ordinal, (table, kind, content) in enumerate(filed):
             record = (position, ordinal, *origin, position, table, kind, ("Blob", content))
             self.records.append(b"d" + encode("(Position, uint, WriteId, UserId, Position, text, text, Value)", record))
-        self.rows = rows
+        self.rows, self.borns = rows, borns
 
     def vacated(self, position: int, table: int, values: list[tuple[str, object]]) -> bytes:
         """The record of a deleted row's key. That is text, has the binary collation, and has never passed to another row."""
@@ -93,6 +108,12 @@ class Audience:
         for (table, _), values in self.rows.items():
             columns = [it for it in enumerate([("Text", self.name), *values]) if it[1][0] != "Null"]
             elements.append(b"r" + encode("TableId", table) + b"".join(encode("(ColumnId, Value)", it) for it in columns))
+        for (table, value), born in self.borns.items():
+            if born:
+                columns = enumerate([("Text", self.name), value])
+                key = encode("TableId", table) + b"".join(encode("(ColumnId, uint, Value)", (id, 0, it)) for id, it in columns)
+                version = {"inserted_by": int.from_bytes(born, "little", signed=True), "changed_by": 0, "columns": []}
+                elements.append(b"v" + encode("(TableId, bytes, Version)", (65533, key, version)))
         for element in elements:
             terms = struct.unpack("<1024H", blake3(key=blake3(element).digest()).digest(2048))
             lanes = [(lane + term) % 65536 for lane, term in zip(lanes, terms)]

@@ -166,7 +166,8 @@ class RecordedSessions(unittest.TestCase):
             if holds == "Changes":
                 origin = entry["stamp"]["id"], log.users[entry["author"]]
                 format = write_of(entry)["format"]
-                audiences[audience].fold(position, body["changes"], origin if format >= 7 else None, format)
+                filed_under = origin if format >= 7 else None
+                audiences[audience].fold(position, body["changes"], filed_under, format, body.get("identities"))
             elif holds == "Migration":
                 form, terms = body["terms"]
                 if form == "Chained":

@@ -1,6 +1,6 @@
 # replaced-4 and replaced-5: saves by `REPLACE` lose needlessly, and cannot be retried
 
-Status: open.
+Status: fixed.
 
 **Found by.** Independent testing of the fix of passed-4. Both are regressions of that fix.
 
@@ -9,8 +9,8 @@ A rejected save of a parent with an unchanged child failed as `CannotRetry`. The
 
 **Cause.** The recorder takes a row for edited only if the same statement has freed it. And a retry does not consult the write's `children_seen`.
 
-**Fix.** None was tried. Undoing the fix of passed-4 would give late writes to another row again, which is worse.
+**Fix.** From format 9 `REPLACE` always makes [a new row](../row-identity.md), or with `merge: upsert` never. A concurrent edit is kept, and can be restored onto the present row. A retry keeps the identities and the children that its write had.
 
-**Test.** Their scripts in `open-bugs/replaced/`.
+**Test.** `an_edit_that_misses_a_row_saved_by_replace_is_restored_only_onto_the_present_row` in `fold/passed_keys.rs`, and `a_rejected_save_of_a_parent_and_its_unchanged_child_is_retried` in `attacks/reused_keys.rs`.
 
-**Cost.** None.
+**Cost.** That of identities.

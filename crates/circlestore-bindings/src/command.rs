@@ -70,6 +70,8 @@ pub enum Command {
     RestoreConflicts {
         write: String,
         audience: Option<String>,
+        #[serde(default)]
+        onto_present_rows: bool,
     },
     DismissConflicts {
         write: String,
@@ -78,6 +80,8 @@ pub enum Command {
     UndoDelete {
         write: String,
         audience: Option<String>,
+        #[serde(default)]
+        onto_present_rows: bool,
     },
     MoveRow {
         table: String,

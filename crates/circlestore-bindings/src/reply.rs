@@ -103,7 +103,7 @@ pub struct Invitation {
 #[allow(missing_docs)]
 pub struct Undone {
     pub writes: Vec<String>,
-    pub left: u64,
+    pub left: Option<u64>,
 }
 
 /// As [`circlestore::OutboxItem`].
@@ -202,7 +202,7 @@ impl From<circlestore::Undone> for Reply {
     fn from(undone: circlestore::Undone) -> Self {
         Self::Undone(Undone {
             writes: undone.writes.iter().map(ToString::to_string).collect(),
-            left: undone.left as u64,
+            left: undone.left.map(|it| it as u64),
         })
     }
 }

@@ -278,14 +278,30 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             }
             device.migrate_with(&ddl, Allow { destroy })?.into()
         }
-        Command::RestoreConflicts { write, audience } => device
-            .restore_conflicts(parse(&write)?, within(audience)?)?
+        Command::RestoreConflicts {
+            write,
+            audience,
+            onto_present_rows,
+        } => device
+            .restore_conflicts_with(
+                parse(&write)?,
+                within(audience)?,
+                circlestore::Onto::present_rows_if(onto_present_rows),
+            )?
             .into(),
         Command::DismissConflicts { write, audience } => device
             .dismiss_conflicts(parse(&write)?, within(audience)?)?
             .into(),
-        Command::UndoDelete { write, audience } => device
-            .undo_delete(parse(&write)?, within(audience)?)?
+        Command::UndoDelete {
+            write,
+            audience,
+            onto_present_rows,
+        } => device
+            .undo_delete_with(
+                parse(&write)?,
+                within(audience)?,
+                circlestore::Onto::present_rows_if(onto_present_rows),
+            )?
             .into(),
         Command::MoveRow {
             table,

@@ -1,6 +1,6 @@
 //! `conflicts`, `undo` and `row`: each change is made of writes, and needs no network.
 
-use circlestore::{Device, Undone, Value, WriteId};
+use circlestore::{Device, Onto, Undone, Value, WriteId};
 use serde_json::json;
 
 use crate::{Output, Result, status};
@@ -9,7 +9,13 @@ use crate::{Output, Result, status};
 pub enum ConflictsCommand {
     /// Make a write's lost changes again, and put back the rows that it set aside
     #[command(alias = "retry")]
-    Restore(Which),
+    Restore {
+        #[command(flatten)]
+        which: Which,
+        /// Reach whichever rows have its keys now, even if those are not the rows that it was made for
+        #[arg(long)]
+        onto_present_rows: bool,
+    },
     /// Take a write's conflicts away for every reader
     Dismiss(Which),
 }
@@ -30,6 +36,9 @@ pub struct Deletion {
     /// Only in this audience: `store`, or a circle's id or name
     #[arg(long = "in", value_name = "AUDIENCE")]
     audience: Option<String>,
+    /// Give a deleted row's children and references to whichever row has its key now
+    #[arg(long)]
+    onto_present_rows: bool,
 }
 
 #[derive(clap::Subcommand)]
@@ -54,8 +63,12 @@ pub fn run(device: &Device, command: Option<ConflictsCommand>, output: Output) -
     let within = |name: Option<String>| name.map(|name| device.find_audience(&name)).transpose();
     match command {
         None => status::conflicts(device, output),
-        Some(ConflictsCommand::Restore(Which { write, audience })) => {
-            let id = device.restore_conflicts(write, within(audience)?)?;
+        Some(ConflictsCommand::Restore {
+            which: Which { write, audience },
+            onto_present_rows,
+        }) => {
+            let onto = Onto::present_rows_if(onto_present_rows);
+            let id = device.restore_conflicts_with(write, within(audience)?, onto)?;
             output.queued(id, format_args!("restore the conflicts of {write}"))
         }
         Some(ConflictsCommand::Dismiss(Which { write, audience })) => {
@@ -65,18 +78,33 @@ pub fn run(device: &Device, command: Option<ConflictsCommand>, output: Output) -
     }
 }
 
-pub fn undo(device: &Device, Deletion { write, audience }: Deletion, output: Output) -> Result<()> {
+pub fn undo(
+    device: &Device,
+    Deletion {
+        write,
+        audience,
+        onto_present_rows,
+    }: Deletion,
+    output: Output,
+) -> Result<()> {
     let audience = audience.map(|name| device.find_audience(&name));
-    let Undone { writes, left } = device.undo_delete(write, audience.transpose()?)?;
+    let onto = Onto::present_rows_if(onto_present_rows);
+    let Undone { writes, left } = device.undo_delete_with(write, audience.transpose()?, onto)?;
     let writes: Vec<_> = writes.iter().map(WriteId::to_string).collect();
     let mut text = format!(
         "Queued {}: undo the deletes of {write}. It takes effect on sync.",
         writes.join(", ")
     );
-    if left > 0 {
-        text += &format!(
-            "\nRows that this device cannot bring back: {left}. Their authors, an admin or a circle's writers may be able to."
-        );
+    match left {
+        Some(0) => {}
+        Some(left) => {
+            text += &format!(
+                "\nRows that this device cannot bring back: {left}. Their authors, an admin or a circle's writers may be able to."
+            )
+        }
+        None => {
+            text += "\nThe store has forgotten this delete, so some of its rows may still be gone."
+        }
     }
     output.reply(json!({ "writes": writes, "left": left }), text)
 }

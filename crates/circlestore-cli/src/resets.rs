@@ -33,6 +33,7 @@ pub fn voided(device: &Device, command: Option<VoidedCommand>, output: Output) -
         Some(VoidedCommand::Restore { audience }) => {
             let Undone { writes, left } =
                 device.restore_voided_rows(device.find_audience(&audience)?)?;
+            let left = left.unwrap_or_default();
             let text = format!(
                 "Queued {}, to take effect on sync. Rows that stay listed: {left}. `circlestore voided` shows the obstacle of each.",
                 counted(writes.len(), "write")

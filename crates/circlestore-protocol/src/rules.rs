@@ -176,6 +176,8 @@ rules! {
     store_deletes_cost_no_reach: EIGHT,
     /// A part can say that it restores voided rows, which the fold then marks, or that its deletes must not miss silently.
     parts_tell_of_lost_writes: EIGHT,
+    /// Each row has an identity, and a change or a reference reaches only the row whose identity it names. Keys get no more holders.
+    rows_have_identities: NINE,
 }
 
 impl Rules {

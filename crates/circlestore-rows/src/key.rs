@@ -13,6 +13,17 @@ use crate::{
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Key(#[serde(with = "serde_bytes")] Vec<u8>);
 
+/// A short hash of a key, or of some values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct ShortHash(pub(crate) [u8; 8]);
+
+impl ShortHash {
+    pub(crate) fn of(bytes: &[u8]) -> Self {
+        let hash = blake3::hash(bytes);
+        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
+    }
+}
+
 impl Key {
     fn new<'v>(
         table: TableId,
@@ -52,6 +63,17 @@ impl Key {
     /// The table of a primary key.
     pub(crate) fn table<'s>(&self, schema: &'s Schema) -> &'s Table {
         &schema[postcard::from_bytes::<TableId>(&self.0).expect("a key begins with its table")]
+    }
+
+    /// Whether it is its table's primary key, and no other that is referenced.
+    pub(crate) fn is_primary(&self, schema: &Schema) -> bool {
+        let table = self.table(schema);
+        *self == Self::primary(table, &self.like(table))
+    }
+
+    /// The reverse of [`Self::as_bytes`].
+    pub(crate) fn from_bytes(bytes: &[u8]) -> Self {
+        Self(bytes.to_vec())
     }
 
     /// A row that has this primary key, though it may spell it differently, and NULL in its other columns.

@@ -24,6 +24,7 @@ mod entropy;
 mod error;
 mod existing;
 mod fold;
+mod identity;
 mod key;
 mod local;
 mod merge_rule;
@@ -42,19 +43,20 @@ mod verdict;
 pub use capture::AppCounters;
 pub use capture::{
     Amounts, ChangedLater, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm,
-    LeftKeys, LooseRow, LooseRows, LostChange, LostChanges, MigratedTables, Overlap, Prospect,
-    PuttingBack, RepeatedChanges, Retrier, RetryTerms, Target,
+    LeftKeys, LooseRow, LooseRows, LostChange, LostChanges, MadeFor, MigratedTables, Overlap,
+    Prospect, PuttingBack, RepeatedChanges, Retrier, RetryTerms, Target,
 };
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,
-    LateWrites, LogDescriber, LoggedChange, MissedWrites, RestorePlanner, RestoreStep, ResultSet,
-    RowFilter, ShownWrite, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
+    LateWrites, LogDescriber, LoggedChange, MissedWrites, Onto, RestorePlanner, RestoreStep,
+    ResultSet, RowFilter, TableSet, Undeleting, UndoPlanner, UndoProgress, UndoStage,
 };
 pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, PublishedNumbers};
 pub use entropy::Entropy;
 pub use error::{Error, Result};
 pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
 pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
+pub use identity::{Born, Identities, Identity, IdentityList, KeptIdentity};
 pub use key::ReplacedParents;
 pub use part::{
     Additions, AfterLoss, BadPart, Correction, Handover, Handovers, LossesSeen, MissingWrites,

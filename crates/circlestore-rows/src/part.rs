@@ -6,8 +6,8 @@ use circlestore_protocol::{Position, UserId, WriteId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Loss, Value,
-    key::Key,
+    Identities, KeptIdentity, Loss, Value,
+    key::{Key, ShortHash},
     schema::{ColumnId, TableId},
     value::pack,
 };
@@ -15,8 +15,11 @@ use crate::{
 /// What one write does to one audience. It may come from a dishonest peer: only the fold judges it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OpenedPart {
-    /// Net changes, at most one for each row.
+    /// Net changes, at most one for each row. From format 9 the insert of another row may follow the delete of its key.
     pub changes: Vec<RowChange>,
+    /// From format 9, the rows that it means. They travel ahead of the rest, and only if it names any.
+    #[serde(skip)]
+    pub identities: Identities,
     /// Undecided writes of the same device whose inserted rows this part edits or references. A delete also
     /// names those that have taken children from its row. A restore or an undo names those that have changed what it passes over.
     pub after: Vec<WriteId>,
@@ -105,8 +108,8 @@ pub struct Additions {
     /// them again as its own.
     #[serde(skip)]
     pub carried_over: Vec<u32>,
-    /// From format 8, in ascending order: the writes that its author had seen pass a key to one of the rows that it edits or
-    /// references. Those in [`OpenedPart::after`] count too. It reaches no row that any other write has passed a key to.
+    /// From format 8, in ascending order: the writes that it builds on, and that have applied. Those in [`OpenedPart::after`]
+    /// count too. In format 8 it also has the writes that its author had seen pass a key to a row which it edits or references.
     #[serde(skip)]
     pub seen: Vec<WriteId>,
     /// From format 8. It travels last, and only if it says anything.
@@ -146,7 +149,7 @@ pub struct MissingWrites {
 pub struct Handovers {
     /// Each row that leaves or takes such a key. A key that is handed to itself goes from a deleted row to an inserted one.
     pub rows: Vec<Handover>,
-    /// The rows that its author saw reference such a key, and that the part does not change. Any other makes it lose.
+    /// The rows that its author saw reference such a key or a replaced row, and that the part does not change. Any other makes it lose.
     pub(crate) children_seen: Vec<Key>,
 }
 
@@ -154,6 +157,12 @@ impl Handovers {
     /// How many children of those keys its author saw and left alone.
     pub fn count_children_seen(&self) -> usize {
         self.children_seen.len()
+    }
+
+    /// `None` if there are none.
+    pub(crate) fn hash_of_children_seen(&self) -> Option<ShortHash> {
+        let children = BTreeSet::from_iter(&self.children_seen);
+        (!children.is_empty()).then(|| ShortHash::of(&pack(Vec::new(), &children)))
     }
 }
 
@@ -421,7 +430,12 @@ impl OpenedPart {
     /// assert_eq!(OpenedPart::decode(&part.encode()), Ok(part));
     /// ```
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = pack(Vec::with_capacity(128), &self.changes);
+        let mut bytes = Vec::with_capacity(128);
+        if !self.identities.is_empty() {
+            bytes.extend(Identities::MARK);
+            bytes = pack(bytes, &self.identities);
+        }
+        bytes = pack(bytes, &self.changes);
         let has_terms = self.terms != PartConditions::default();
         if has_terms || !self.after.is_empty() || self.withdrawn_for.is_some() {
             bytes = pack(bytes, &(&self.after, self.withdrawn_for));
@@ -456,12 +470,8 @@ impl OpenedPart {
     /// Stops naming the earlier writes that have applied, so that no loss window bears on it. It has still seen them.
     pub fn strike_out(&mut self, has_applied: impl Fn(WriteId) -> bool) {
         let applied = Vec::from_iter(self.after.extract_if(.., |it| has_applied(*it)));
-        self.note_seen(applied);
-    }
-
-    pub(crate) fn note_seen(&mut self, writes: impl IntoIterator<Item = WriteId>) {
         let seen = &mut self.terms.additions.seen;
-        for write in writes {
+        for write in applied {
             if let Err(place) = seen.binary_search(&write) {
                 seen.insert(place, write);
             }
@@ -512,7 +522,7 @@ impl OpenedPart {
         } = &part.terms.additions;
         let changes = part.changes.iter().chain(meant.iter().map(|it| &it.0));
         let reads = (part.terms.reads.iter().chain(expected)).chain(meant.iter().map(|it| &it.1));
-        let fits = have_narrow_columns(changes, reads);
+        let fits = have_narrow_columns(changes, reads) && part.identities.are_short();
         match fits && part.encode() == bytes {
             true => Ok(part),
             false => Err(BadPart),
@@ -520,7 +530,13 @@ impl OpenedPart {
     }
 
     fn parse(mut bytes: &[u8]) -> Result<Self, BadPart> {
+        let mut identities = Identities::default();
+        if let Some(rest) = bytes.strip_prefix(Identities::MARK) {
+            bytes = rest;
+            identities = take(&mut bytes)?;
+        }
         let mut part = Self {
+            identities,
             changes: take(&mut bytes)?,
             ..Self::default()
         };
@@ -644,6 +660,32 @@ impl OpenedPart {
     /// What they keep in the place of the others.
     pub(crate) fn meant_changes(&self) -> impl Iterator<Item = (&RowChange, &Read)> {
         self.terms.additions.meant.iter().map(|it| (&it.0, &it.1))
+    }
+
+    /// One for each of its changes. It is `None` if the part was queued before format 9.
+    pub(crate) fn identities_as_sent(&self) -> impl Iterator<Item = Option<KeptIdentity>> {
+        let identities = self.identities.changes.iter().take(self.changes.len());
+        identities.map(self.keeping())
+    }
+
+    /// The same for its [own](Self::own_changes) changes, and then for the [others](Self::meant_changes).
+    pub(crate) fn identities_as_meant(&self) -> impl Iterator<Item = Option<KeptIdentity>> {
+        let Additions { implied, meant, .. } = &self.terms.additions;
+        let implied = BTreeSet::from_iter(implied);
+        let own = (0..).zip(self.identities_as_sent());
+        let own = own.filter(move |(index, _)| !implied.contains(index));
+        let meant = self.identities.meant.iter().take(meant.len());
+        own.map(|it| it.1).chain(meant.map(self.keeping()))
+    }
+
+    fn keeping(&self) -> impl Fn(&crate::Identity) -> Option<KeptIdentity> {
+        let children_seen = self.terms.additions.handovers.hash_of_children_seen();
+        move |identity| {
+            (!self.identities.predates_them).then(|| KeptIdentity {
+                identity: identity.clone(),
+                children_seen,
+            })
+        }
     }
 
     /// Each change, with what its author read of its row.

@@ -38,6 +38,8 @@ pub enum Loss {
     /// It would be too much work for its readers, or it broke a rule only after it had reached many
     /// rows.
     TooCostly,
+    /// It deletes a store row, and gives another the value by which circles' rows may reference it.
+    CannotReplace,
 }
 
 impl Loss {
@@ -58,6 +60,7 @@ impl Loss {
             Self::DeviceCopied => "DeviceCopied",
             Self::SchemaChanged => "SchemaChanged",
             Self::TooCostly => "TooCostly",
+            Self::CannotReplace => "CannotReplace",
         }
     }
 
@@ -88,6 +91,10 @@ impl Loss {
             }
             Self::TooCostly => {
                 "do the work in smaller steps, and delete children before their parents"
+            }
+            Self::CannotReplace => {
+                "to save the row, use UPDATE or INSERT … ON CONFLICT DO UPDATE, or give its table the rule `merge: upsert`; \
+                 to give its key to another row, delete it in one transaction and insert in the next"
             }
             Self::AnotherPartLost => "put right the part that lost, and make the write again",
             Self::Malformed => "check that the writing device runs a current, unmodified library",

@@ -78,23 +78,38 @@ impl Core {
     }
 
     /// Makes the lost changes of `write` again and puts back the rows that it set aside. Returns
-    /// the outbox id.
-    #[uniffi::method(default(audience = None))]
+    /// the outbox id. With `onto_present_rows` it reaches whichever rows have its keys now.
+    #[uniffi::method(default(audience = None, onto_present_rows = false))]
     pub async fn restore_conflicts(
         &self,
         write: String,
         audience: Option<String>,
+        onto_present_rows: bool,
     ) -> Result<String> {
         self.queue
-            .run(Command::RestoreConflicts { write, audience })
+            .run(Command::RestoreConflicts {
+                write,
+                audience,
+                onto_present_rows,
+            })
             .await
     }
 
     /// Brings back what `write` deleted in the last week, with its cascades and its nulled references.
-    #[uniffi::method(default(audience = None))]
-    pub async fn undo_delete(&self, write: String, audience: Option<String>) -> Result<Undone> {
+    /// With `onto_present_rows`, whichever row has a deleted one's key gets its children and references.
+    #[uniffi::method(default(audience = None, onto_present_rows = false))]
+    pub async fn undo_delete(
+        &self,
+        write: String,
+        audience: Option<String>,
+        onto_present_rows: bool,
+    ) -> Result<Undone> {
         self.queue
-            .run(Command::UndoDelete { write, audience })
+            .run(Command::UndoDelete {
+                write,
+                audience,
+                onto_present_rows,
+            })
             .await
     }
 

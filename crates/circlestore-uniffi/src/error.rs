@@ -44,7 +44,7 @@ errors! {
     // Why a write lost. One that cannot hold here fails at once with the same name.
     DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed DependsOnLostWrite AnotherPartLost
     Malformed ChangedSinceRead AlreadyResolved DeviceCopied NotPermitted ParentDeleted RowDeleted
-    TableDropped ColumnDropped MissedCopy SchemaChanged TooCostly
+    TableDropped ColumnDropped MissedCopy SchemaChanged TooCostly CannotReplace
     // Why this device refused a statement or a commit.
     NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
     UnknownCursor

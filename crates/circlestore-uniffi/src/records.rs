@@ -55,11 +55,12 @@ pub struct Invitation {
     pub id: String,
 }
 
-/// The writes that undo a delete, and how many rows they leave gone or with a nulled reference.
+/// The writes that undo a delete, and how many rows they leave gone or with a nulled reference. That is unknown once the
+/// store has forgotten the delete.
 #[uniffi::remote(Record)]
 pub struct Undone {
     pub writes: Vec<String>,
-    pub left: u64,
+    pub left: Option<u64>,
 }
 
 /// What an audit found: the entries after the position `after`, oldest first, but for so many

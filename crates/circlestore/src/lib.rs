@@ -65,7 +65,7 @@ pub use circlestore_protocol::{
 pub use circlestore_rows::RowsRead;
 pub use circlestore_rows::{
     AppCounters, Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage,
-    FeedTable, LoggedChange, NewConflicts, ResultSet, Value, schema,
+    FeedTable, LoggedChange, NewConflicts, Onto, ResultSet, Value, schema,
 };
 #[cfg(feature = "encryption")]
 pub use encryption::FolderKey;

@@ -85,7 +85,7 @@ class NotSupportedError(DatabaseError):
 # As in `sqlite3`, the rest are operational errors, and that includes a mistake in the SQL.
 _NAMES_OF_ERRORS = {
     IntegrityError: "DuplicateKey UniqueTaken ParentMissing RowStillReferenced CheckFailed KeyIsImmutable "
-    "ReferenceOutsideAudience",
+    "ReferenceOutsideAudience CannotReplace",
     DataError: "WriteTooLarge InvalidText",
     ProgrammingError: "BadArgument Closed CursorClosed",
     NotSupportedError: "SqlNotAllowed KeySpansAudiences StoreReferencesCircle ReferenceAcrossCircles "

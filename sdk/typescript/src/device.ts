@@ -127,8 +127,9 @@ export class Device {
   /**
    * Makes the lost changes of `write` again and puts back the rows that it set aside, with their deleted parents.
    * Like the next two it is a write itself, and returns its outbox id. Of two that race, one applies.
+   * It reaches only the rows that the write was made for, or with `ontoPresentRows` whichever have their keys now.
    */
-  restoreConflicts(write: string, options: { audience?: string } = {}): Promise<string> {
+  restoreConflicts(write: string, options: { audience?: string; ontoPresentRows?: boolean } = {}): Promise<string> {
     return this.#run("restoreConflicts", { write }, options);
   }
 
@@ -137,8 +138,11 @@ export class Device {
     return this.#run("dismissConflicts", { write }, options);
   }
 
-  /** Brings back what `write` deleted in the last week, with its cascades and its nulled references. */
-  undoDelete(write: string, options: { audience?: string } = {}): Promise<T.Undone> {
+  /**
+   * Brings back what `write` deleted in the last week, with its cascades and its nulled references.
+   * With `ontoPresentRows`, whichever row has a deleted one's key gets its children and references.
+   */
+  undoDelete(write: string, options: { audience?: string; ontoPresentRows?: boolean } = {}): Promise<T.Undone> {
     return this.#run("undoDelete", { write }, options);
   }
 

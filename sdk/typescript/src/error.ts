@@ -23,6 +23,7 @@ export type VerdictName =
   | "DeviceCopied"
   | "SchemaChanged"
   | "TooCostly"
+  | "CannotReplace"
   | "NotPermitted"
   | "ParentDeleted"
   | "TableDropped"

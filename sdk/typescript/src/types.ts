@@ -212,8 +212,11 @@ export interface Invitation {
 export interface Undone {
   /** The outbox ids of its writes, in order. */
   writes: string[];
-  /** How many rows are still gone, or still have a nulled reference. Others may be able to bring them back. */
-  left: number;
+  /**
+   * How many rows are still gone, or still have a nulled reference. Others may be able to bring them back.
+   * It is null if that is unknown, because the store has forgotten the delete.
+   */
+  left: number | null;
 }
 
 /** What it takes to create a store. */

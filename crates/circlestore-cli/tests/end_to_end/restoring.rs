@@ -139,11 +139,16 @@ fn a_parent_or_a_cycle_of_parents_that_is_larger_than_a_write_is_restored() {
     // edited.
     let deleted = outsider.write("DELETE FROM scan WHERE id = 1");
     sync(&[&outsider, &ada]);
+    // While its key is taken, the finding does not return with its scan.
+    ada.write(&format!("INSERT INTO finding VALUES ('{team}', NULL)"));
+    ada.sync();
     outsider.ok(&["undo", &deleted]);
     outsider.write(
         "UPDATE scan SET pair = NULL, front = iif(id = 1, x'', x'00'), back = iif(id = 1, 'edited', NULL)",
     );
     sync(&[&outsider, &ada]);
+    ada.write("DELETE FROM finding");
+    ada.sync();
     ada.field(&["conflicts", "restore", &deleted], "id");
     sync(&[&ada, &outsider]);
     let filled = "scan WHERE pair = 2 AND length(front) = 1500000 AND back = 'edited'";

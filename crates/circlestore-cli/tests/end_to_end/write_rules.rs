@@ -127,12 +127,11 @@ fn a_delete_of_more_than_a_write_can_carry_is_undone_by_someone_else() {
     ada.sync();
     cleo.sync();
 
-    // The note's reference is for its author or the deleter to set again.
+    // The note's reference returns with its visit.
     let undone = cleo.ok(&["undo", &delete]);
-    assert!(undone["writes"].as_array().unwrap().len() > 2 && undone["left"] == 1);
+    assert!(undone["writes"].as_array().unwrap().len() > 2 && undone["left"] == 0);
     cleo.sync();
     ben.sync();
-    assert_eq!(ben.ok(&["undo", &delete])["left"], 0);
     assert_agree(&[&ben, &cleo, &ada]);
     assert_eq!(
         (

@@ -36,6 +36,7 @@ const FORMATS: [Format; 7] = [
         name: "store",
         version: (VERSIONS, "const NEWEST: Self = Self("),
         places: &["-protocol/", "-rows/src/part", "-rows/src/verdict", "-rows/src/value", "-rows/src/key", "-rows/src/order",
+            "-rows/src/identity", "-rows/src/state/born",
             "-rows/src/checkpoint/block", "-rows/src/checkpoint/section", "-rows/src/state/reference_history", "-rows/src/state/lost",
             "-rows/src/state/versions.rs:Version", "-rows/src/schema/model.rs:TableId", "-rows/src/schema/model.rs:ReferenceId",
             "-rows/src/schema/mark", "-rows/src/schema/model.rs:KeyColumn", "-rows/src/schema/model.rs:Collation", "/src/storage/checkpoint_state.rs:Reach",

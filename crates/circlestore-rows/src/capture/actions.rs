@@ -45,8 +45,6 @@ const MOST_NESTED: u32 = 1000;
 pub(super) struct DeleteActions {
     /// Counts the changes to rows, and so orders them.
     clock: u64,
-    /// The clock when the previous statement ended.
-    statement_began_at: u64,
     due: BTreeMap<Moment, DueActions>,
     /// When each of a row's references took its value, if that was while actions were due.
     linked_at: BTreeMap<Key, Vec<Moment>>,
@@ -169,11 +167,6 @@ impl DeleteActions {
         self.linked_at
             .get(key)
             .map_or(Moment::default(), |it| it[id.index])
-    }
-
-    /// Whether the statement that is running has deleted the row with this key. Ask when a row is inserted under it.
-    pub(super) fn has_just_freed(&self, key: &Key) -> bool {
-        self.history(key).last_changed_at > self.statement_began_at
     }
 
     pub(super) fn has_changed(&self, key: &Key) -> bool {
@@ -333,7 +326,6 @@ impl DeleteActions {
 
     /// The statement has been taken back, or its actions have all run.
     pub(super) fn end_statement(&mut self) {
-        self.statement_began_at = self.clock;
         self.due.clear();
         self.linked_at.clear();
         self.departed_children.clear();

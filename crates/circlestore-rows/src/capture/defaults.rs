@@ -13,20 +13,24 @@ use crate::{
     value::Row,
 };
 
-/// An updated row as it would be without that action, for the parents whose values are `gone`.
+/// An updated row as it would be without that action, or SET NULL, for the parents whose values are `gone`.
 pub(super) fn take_back(
     tables: Tables<'_>,
     table: &Table,
     (old, mut new): (&Row, Row),
     gone: &BTreeSet<Key>,
 ) -> Result<Row> {
-    for reference in table.references.iter().filter(|it| it.sets_default) {
+    for reference in table
+        .references
+        .iter()
+        .filter(|it| it.sets_default || it.on_delete == OnDelete::SetNull)
+    {
         if (reference.values(old)).is_some_and(|it| gone.contains(&Key::referenced(reference, &it)))
         {
             let defaults = defaults_in(tables, table, &new)?;
             let is_reset = |&id: &ColumnId| match table.columns[id].default {
-                Some(_) => defaults.iter().any(|it| it.0 == id),
-                None => new[id].is_null(),
+                Some(_) if reference.sets_default => defaults.iter().any(|it| it.0 == id),
+                _ => new[id].is_null(),
             };
             if (reference.columns.iter()).all(|id| new[*id] == old[*id] || is_reset(id)) {
                 (reference.columns.iter()).for_each(|&id| new[id] = old[id].clone());

@@ -95,7 +95,7 @@ pub(super) fn is_too_large(table: &Table, row: &Row, format: StoreFormat) -> boo
 pub(super) fn make_fit(catalog: &Catalog, inserts: Vec<RowEdit>) -> (Vec<RowEdit>, Vec<Deferred>) {
     let (mut fitting, mut deferred) = (Vec::new(), Vec::new());
     for mut group in in_order(catalog, inserts) {
-        if group.iter().map(bytes_of).sum::<usize>() <= GROUP_BYTES {
+        if group.iter().map(|it| bytes_of(catalog, it)).sum::<usize>() <= GROUP_BYTES {
             fitting.extend(group);
             continue;
         }
@@ -157,7 +157,7 @@ fn defer_largest_values(catalog: &Catalog, group: &mut [RowEdit], deferred: &mut
         }
     }
     values.sort_by_key(|(priority, ..)| *priority);
-    let mut bytes: usize = group.iter().map(bytes_of).sum();
+    let mut bytes: usize = group.iter().map(|it| bytes_of(catalog, it)).sum();
     while bytes > GROUP_BYTES
         && let Some(((_, length), index, id, empty)) = values.pop()
     {

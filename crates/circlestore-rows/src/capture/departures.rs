@@ -17,10 +17,7 @@ pub(super) enum Departure {
     /// A row that the write had touched before was deleted.
     Deleted,
     /// A row was inserted under a key that the write had touched before, so any earlier row has left it.
-    Succeeded {
-        /// Whether the same statement had deleted that row.
-        by_replace: bool,
-    },
+    Succeeded,
     /// A delete in the store removed a circle's row, or nulled its reference.
     Reached(Reached),
     /// After such a nulling, the app's statement set these columns of the row. It stays at its key.

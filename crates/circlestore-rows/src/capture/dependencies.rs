@@ -52,11 +52,6 @@ impl Fingerprint {
         Self::from(blake3::keyed_hash(&[2; 32], &self.0))
     }
 
-    /// Stands for the row's having been deleted and inserted again in one write, where readers take that for an update.
-    pub(super) fn replaced(self) -> Self {
-        Self::from(blake3::keyed_hash(&[3; 32], &self.0))
-    }
-
     fn from(hash: blake3::Hash) -> Self {
         Self(std::array::from_fn(|index| hash.as_bytes()[index]))
     }
@@ -112,15 +107,6 @@ impl Dependencies {
         movers.flatten().copied().collect()
     }
 
-    /// The writes by which readers see a row come to this key. Any of them may be its holder when the draft is folded.
-    fn arrivals_of(&self, row: Fingerprint) -> impl Iterator<Item = WriteId> {
-        let mut replacers = self.0.get(&row.replaced()).into_iter().flatten().peekable();
-        let inserters = self.0.get(&row).into_iter().flatten();
-        inserters
-            .filter(move |it| replacers.next_if_eq(it).is_none())
-            .copied()
-    }
-
     /// Sets each part's `after`. A store part uses only store rows, so it gives no circle's secret
     /// away.
     pub fn fill(&self, draft: &mut Draft) {
@@ -132,18 +118,6 @@ impl Dependencies {
             part.after = inserters.chain(movers).copied().collect();
             part.after.sort();
             part.after.dedup();
-        }
-    }
-
-    /// Then has each part say that it has [seen](crate::Additions::seen) the earlier rows under its keys come too.
-    pub fn fill_seen(&self, draft: &mut Draft, is_undecided: impl Fn(WriteId) -> bool) {
-        for (audience, part) in &mut draft.parts {
-            for (_, row) in draft.used.iter().filter(|(user, _)| user == audience) {
-                let earlier = self
-                    .arrivals_of(*row)
-                    .filter(|it| is_undecided(*it) && !part.after.contains(it));
-                part.note_seen(Vec::from_iter(earlier));
-            }
         }
     }
 }

@@ -6,6 +6,7 @@ use circlestore_protocol::{Audience, CircleId, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    arrivals::Arrivals,
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
     late_writes::Passage,
@@ -13,7 +14,7 @@ use super::{
     restore,
 };
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Value,
+    Error, Identities, Loss, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     part::brief,
     schema::{ColumnId, LATEST, OnDelete, Reference, Table},
@@ -87,7 +88,11 @@ impl Draft {
 
     /// Its bytes in a device's folder.
     pub fn encode(&self) -> Vec<u8> {
-        let bytes = pack(Vec::new(), self);
+        let identities = self.parts.values().map(|part| &part.identities);
+        let bytes = pack(
+            pack(Identities::MARK.to_vec(), &Vec::from_iter(identities)),
+            self,
+        );
         let has_more = |part: &OpenedPart| part.terms.strict || part.has_additions();
         if self.passage.is_none() && !self.parts.values().any(has_more) {
             return bytes;
@@ -109,6 +114,19 @@ impl Draft {
 
     /// The reverse of [`Self::encode`].
     pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let Some(bytes) = bytes.strip_prefix(Identities::MARK) else {
+            let mut draft = Self::decode_the_rest(bytes)?;
+            (draft.parts.values_mut()).for_each(|it| it.identities.predates_them = true);
+            return Ok(draft);
+        };
+        let (identities, rest): (Vec<_>, _) =
+            postcard::take_from_bytes(bytes).or(Err(Error::Damaged("outbox")))?;
+        let mut draft = Self::decode_the_rest(rest)?;
+        (draft.parts.values_mut().zip(identities)).for_each(|(part, it)| part.identities = it);
+        Ok(draft)
+    }
+
+    fn decode_the_rest(bytes: &[u8]) -> Result<Self> {
         let damaged = |_| Error::Damaged("outbox");
         let (mut draft, mut rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
         // Only a library of format 6 has stored a strict write with nothing after it.
@@ -146,14 +164,14 @@ impl Draft {
     pub(super) fn new(
         tables: Tables<'_>,
         edits: Vec<RowEdit>,
-        minted: &BTreeSet<[u8; 16]>,
+        arrivals: &Arrivals,
         strict: bool,
     ) -> Result<Self> {
         let mut edits = net_edits(tables, edits);
         if strict {
             edits = cascades::spell_out(tables, edits)?;
         }
-        let mut draft = Self::of_edits(tables, edits, minted, strict)?;
+        let mut draft = Self::of_edits(tables, edits, arrivals, strict)?;
         draft.parts.values_mut().for_each(meaning::mark_as_unknown);
         Ok(draft)
     }
@@ -163,20 +181,20 @@ impl Draft {
     pub(super) fn of_statements(
         tables: Tables<'_>,
         edits: Vec<RowEdit>,
-        minted: &BTreeSet<[u8; 16]>,
+        arrivals: &Arrivals,
         strict: Option<&Rekeyed>,
     ) -> Result<Self> {
         let Some(rekeyed) = strict else {
-            return Self::new(tables, edits, minted, false);
+            return Self::new(tables, edits, arrivals, false);
         };
-        Self::strict(tables, edits, minted, (rekeyed, &BTreeSet::new()))
+        Self::strict(tables, edits, arrivals, (rekeyed, &BTreeSet::new()))
     }
 
     /// A strict write that says what its author did. She has not herself deleted the rows that are `cascaded`.
     pub(super) fn strict(
         tables: Tables<'_>,
         edits: Vec<RowEdit>,
-        minted: &BTreeSet<[u8; 16]>,
+        arrivals: &Arrivals,
         (rekeyed, cascaded): (&Rekeyed, &BTreeSet<Key>),
     ) -> Result<Self> {
         let (catalog, edits) = (tables.catalog(), net_edits(tables, edits));
@@ -187,9 +205,11 @@ impl Draft {
             .filter_map(key_of);
         let deleted = deleted.filter(|it| !cascaded.contains(it)).collect();
         let edits = cascades::spell_out(tables, edits)?;
-        let Meaning { implied, meant } = Meaning::of(tables, &edits, &deleted, rekeyed)?;
+        let Meaning { implied, meant } =
+            Meaning::of(tables, &edits, &deleted, (rekeyed, &arrivals.replaced))?;
+        let inserted = inserted_values(catalog, &edits);
 
-        let mut draft = Self::of_edits(tables, edits, minted, true)?;
+        let mut draft = Self::of_edits(tables, edits, arrivals, true)?;
         rekeyed.mark(tables, &mut draft)?;
         for (&audience, part) in draft.parts.iter_mut().filter(|_| !implied.is_empty()) {
             let is_implied = |(_, change): &(u32, &RowChange)| {
@@ -204,6 +224,8 @@ impl Draft {
                 && let Some(part) = draft.parts.get_mut(&audience)
             {
                 let read = read(tables, audience, &edit, false)?;
+                let identity = arrivals.identity_of(tables, (audience, &edit), &inserted)?;
+                part.identities.meant.push(identity);
                 (part.terms.additions.meant).extend(change(table, edit).map(|it| (it, read)));
             }
         }
@@ -212,12 +234,13 @@ impl Draft {
 
     fn of_edits(
         tables: Tables<'_>,
-        edits: Vec<RowEdit>,
-        minted: &BTreeSet<[u8; 16]>,
+        mut edits: Vec<RowEdit>,
+        arrivals: &Arrivals,
         strict: bool,
     ) -> Result<Self> {
         let mut draft = Self::default();
-        let (mut born, mut emptied) = (BTreeSet::new(), BTreeSet::new());
+        arrivals.split_replacements(tables.catalog(), &mut edits);
+        let (born, mut emptied) = (inserted_values(tables.catalog(), &edits), BTreeSet::new());
         // A row that gets another key or audience is deleted, and inserted into the same table.
         let inserts = edits.iter().filter(|it| it.old.is_none());
         let gaining = BTreeSet::from_iter(inserts.map(|it| it.table));
@@ -226,18 +249,26 @@ impl Draft {
                 note_former_parents(tables, edit, &mut emptied)?;
             }
             if let (None, Some(row)) = (&edit.old, &edit.new) {
-                born.extend(tables.catalog().referenced_values(edit.table, row));
                 draft.minted.extend(
                     row.iter()
                         .filter_map(Value::as_uuid)
-                        .filter(|uuid| minted.contains(uuid)),
+                        .filter(|uuid| arrivals.minted.contains(uuid)),
                 );
             }
         }
         draft.inserted.0.extend(emptied);
+        for (audience, child) in arrivals.children_left(tables, &edits)? {
+            let additions = &mut draft.parts.entry(audience).or_default().terms.additions;
+            additions.handovers.children_seen.push(child);
+        }
         edits
             .into_iter()
-            .try_for_each(|edit| draft.add(tables, edit, &born, strict))?;
+            .try_for_each(|edit| draft.add(tables, edit, (arrivals, &born), strict))?;
+        for identities in draft.parts.values_mut().map(|it| &mut it.identities) {
+            identities.changes.trim();
+            identities.present.sort_unstable();
+            identities.present.dedup();
+        }
         Ok(draft)
     }
 
@@ -245,7 +276,7 @@ impl Draft {
         &mut self,
         tables: Tables<'_>,
         edit: RowEdit,
-        born: &BTreeSet<Key>,
+        (arrivals, born): (&Arrivals, &BTreeSet<Key>),
         strict: bool,
     ) -> Result<()> {
         let table = &tables.catalog().schema()[edit.table];
@@ -289,7 +320,8 @@ impl Draft {
             read(tables, audience, &edit, strict)?,
         );
         part.terms.rewrites_seen = tables.catalog().schema().rewrites_seen_in(audience);
-        part.note_seen(passings_seen(tables, audience, &edit)?);
+        (part.identities.changes).push(arrivals.identity_of(tables, (audience, &edit), born)?);
+        (part.identities.present).extend(arrivals.present_rows_of(table, row));
         part.terms.strict |= strict && edit.old.is_some();
         if !read.is_empty() {
             part.terms.reads.resize(part.changes.len(), Read::new());
@@ -298,6 +330,13 @@ impl Draft {
         part.changes.extend(change(table, edit));
         Ok(())
     }
+}
+
+/// The values by which the rows that the edits insert can be referenced.
+fn inserted_values(catalog: &Catalog, edits: &[RowEdit]) -> BTreeSet<Key> {
+    let inserts = edits.iter().filter(|it| it.old.is_none());
+    let rows = inserts.filter_map(|it| Some((it.table, it.new.as_ref()?)));
+    (rows.flat_map(|(table, row)| catalog.referenced_values(table, row))).collect()
 }
 
 /// The edits that change something which is sent.
@@ -371,26 +410,6 @@ fn existing_parents(
         }
     }
     Ok(parents)
-}
-
-/// The writes that have passed their keys to the edited row and to the parents that the edit gives it.
-fn passings_seen(tables: Tables<'_>, audience: Audience, edit: &RowEdit) -> Result<Vec<WriteId>> {
-    let (table, mut seen) = (&tables.catalog().schema()[edit.table], Vec::new());
-    if let Some(old) = &edit.old {
-        seen.extend(tables.passed_by(audience, &Key::primary(table, old))?);
-    }
-    for reference in table.references.iter().filter(|it| it.holds_at(LATEST)) {
-        if let Some(row) = edit
-            .new
-            .as_ref()
-            .filter(|_| edit.changes_any(&reference.columns))
-            && let Some(values) = reference.values(row)
-            && let Some(home) = reference.parent_audience(row, audience)
-        {
-            seen.extend(tables.passed_by(home, &Key::referenced(reference, &values))?);
-        }
-    }
-    Ok(seen)
 }
 
 /// Notes each row whose delete would have taken the edited row before the edit, by a

@@ -87,7 +87,7 @@ impl<'a> ReachedRows<'a> {
         for (key, departure) in departures {
             let reached = match departure {
                 Departure::Reached(reached) => reached,
-                Departure::Succeeded { .. } => continue,
+                Departure::Succeeded => continue,
                 Departure::Assigned(columns) => {
                     if let Some(actions) = rows.get_mut(key) {
                         actions.retain(|(it, _)| !it.has_nulled_any(catalog, columns));

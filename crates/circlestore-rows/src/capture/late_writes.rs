@@ -13,7 +13,7 @@ use circlestore_protocol::{Audience, Position, WriteId, limits};
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Draft, converted_parents,
+    Draft,
     dependencies::{Fingerprint, losses_seen},
     restore::row_of,
 };
@@ -192,10 +192,15 @@ impl Converting<'_> {
         {
             for (audience, part) in &mut draft.parts {
                 let Additions { implied, meant, .. } = &mut part.terms.additions;
+                let named = Vec::from_iter(part.identities.changes.iter().take(part.changes.len()));
+                let mut named_as_meant =
+                    Vec::from_iter(part.identities.meant.iter().take(meant.len()));
                 for (_, index, original) in self.originals.extract_if(.., |it| it.0 == *audience) {
                     implied.push(index);
                     meant.push(original);
+                    named_as_meant.push(named[index as usize]);
                 }
+                part.identities.meant = named_as_meant.into_iter().cloned().collect();
                 implied.sort_unstable();
             }
         }
@@ -208,7 +213,6 @@ impl Converting<'_> {
     }
 
     fn part(&mut self, audience: Audience, part: &mut OpenedPart) -> Result<()> {
-        let writes_seen = part.writes_seen();
         let (tables, terms) = (self.tables, &mut part.terms);
         let schema = tables.catalog().schema();
         let since = Since {
@@ -220,7 +224,6 @@ impl Converting<'_> {
             is_a_verdict: false,
         };
         let mut all_missed = MissedTables::new(since);
-        let mut stages = Vec::from_iter(converted_parents::stages(since).map(MissedTables::new));
         let (mut originals, mut builds_on) = (Vec::new(), BTreeSet::new());
         for (index, change) in part.changes.iter_mut().enumerate() {
             let missed = all_missed.of(change.table())?;
@@ -235,26 +238,7 @@ impl Converting<'_> {
             });
             let read = terms.reads.get(index).unwrap_or(NOTHING);
             let expected = terms.additions.expected.get(index).unwrap_or(NOTHING);
-            let mut check_parents = |converted: &RowChange| {
-                if schema[converted.table()].references.is_empty() {
-                    return Ok(());
-                }
-                let mut forms = Vec::new();
-                for stage in &mut stages {
-                    let form = match stage.of(table.id)? {
-                        Some(missed) => missed.convert(change, (read, expected), seen)?.change,
-                        None => change.clone(),
-                    };
-                    forms.push((stage.since.now, form));
-                }
-                forms.push((LATEST, converted.clone()));
-                converted_parents::check(since, &writes_seen, &forms)
-            };
-            // A reference is renamed without any change to its row, if its parent's table gets another key.
-            let Some(missed) = missed else {
-                check_parents(change)?;
-                continue;
-            };
+            let Some(missed) = missed else { continue };
             if let WritePurpose::Append(_) = terms.purpose {
                 return Err(Loss::SchemaChanged.because("a piece of a value cannot be converted"));
             }
@@ -267,7 +251,6 @@ impl Converting<'_> {
                 );
             }
             let converted = missed.convert(change, (read, expected), seen)?;
-            check_parents(&converted.change)?;
             let is_copied = converted.change.table() != table.id;
             let missed_copies = &mut terms.additions.missed_copies;
             if missed.has_copied_without(change)

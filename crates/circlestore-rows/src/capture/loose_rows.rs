@@ -19,7 +19,7 @@ use crate::{
         recent_changes::{KeyHash, key_hash},
         tables::Tables,
     },
-    value::Row,
+    value::{Row, pack},
 };
 
 /// One row, outside its table.
@@ -138,6 +138,27 @@ impl<'a> LooseRows<'a> {
                 .scan_despite_damage(table, Some(audience), |row| {
                     visit(&name, &row_content(table, position, row))
                 })?;
+        }
+        Ok(())
+    }
+
+    /// The same, each with the bytes of its identity for a [`LostChange`](super::LostChange), unless damage hides that.
+    pub fn copy_with_identities(
+        &self,
+        audience: Audience,
+        position: Position,
+        mut visit: impl FnMut(&str, &str, Option<Vec<u8>>) -> Result<()>,
+    ) -> Result<()> {
+        let tables = self.tables;
+        for table in self.tables_of(audience) {
+            let name = table.name_at(position);
+            tables.scan_despite_damage(table, Some(audience), |row| {
+                let born = |home, key: &_| tables.born(home, key);
+                let identity =
+                    tables.identity_of((audience, position), (table, row), |_| false, born);
+                let identity = identity.ok().map(|it| pack(Vec::new(), &it));
+                visit(&name, &row_content(table, position, row), identity)
+            })?;
         }
         Ok(())
     }

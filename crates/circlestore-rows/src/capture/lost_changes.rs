@@ -3,18 +3,23 @@
 //! A device keeps no history. So the changes are the differences between the rows that it held, and the rows at
 //! the point where the log left those writes out. A change is made again only where nothing has changed since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    Draft, LooseRow, MigratedTables, cascades,
+    Draft, LooseRow, MigratedTables,
+    arrivals::Arrivals,
+    cascades,
     deferring::{Deferred, make_fit},
     restore::{SPELLED_OUT_BYTES, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    MissingWrites, OpenedPart, Result, RowChange,
+    Identity, MissingWrites, OpenedPart, Result, RowChange,
     key::Key,
     schema::{ColumnId, LATEST, Table},
     state::{conflicts, edit::RowEdit, tables::Tables},
@@ -29,6 +34,8 @@ pub struct LostChange {
     pub before: Option<LooseRow>,
     /// The row with them.
     pub after: Option<LooseRow>,
+    /// That row's [identity](super::LooseRows::copy_with_identities). An insert gives it back, so that queued edits reach the row.
+    pub identity: Option<Vec<u8>>,
 }
 
 /// How a [`LostChange`] stands with the rows in view.
@@ -46,7 +53,7 @@ pub enum Prospect {
 
 /// One write that makes lost changes again.
 #[derive(Debug)]
-pub struct PuttingBack(Step);
+pub struct PuttingBack(Step, Arc<BTreeMap<Key, Identity>>);
 
 #[derive(Debug)]
 enum Step {
@@ -62,7 +69,8 @@ impl PuttingBack {
         match &mut self.0 {
             Step::Edits(groups) if groups.len() > 1 => {
                 let later = groups.split_off(groups.len() / 2);
-                Ok([self, Self(Step::Edits(later))])
+                let later = Self(Step::Edits(later), self.1.clone());
+                Ok([self, later])
             }
             Step::Edits(_) | Step::Fill(_) => Err(self),
         }
@@ -306,13 +314,18 @@ impl<'a> LostChanges<'a> {
         changes: impl IntoIterator<Item = &'c LostChange>,
     ) -> Result<Vec<PuttingBack>> {
         let (catalog, mut edits) = (self.tables.catalog(), BTreeMap::new());
+        let mut returning = BTreeMap::new();
         for change in changes {
             if let Ok(edit) = self.edit_for(change)? {
-                edits.insert(self.key_of(change)?, edit);
+                let identity = change.identity.as_ref().filter(|_| edit.old.is_none());
+                let identity = identity.and_then(|it| postcard::from_bytes(it).ok());
+                let key = self.key_of(change)?;
+                returning.extend(key.clone().zip(identity));
+                edits.insert(key, edit);
             }
         }
         // A strict write also carries what it has read.
-        let bytes = |it: &RowEdit| bytes_of(it) + pack(Vec::new(), &it.old).len();
+        let bytes = |it: &RowEdit| bytes_of(catalog, it) + pack(Vec::new(), &it.old).len();
         let (mut inserts, mut updates, mut undeletes) = (Vec::new(), Vec::new(), Vec::new());
         let mut fills = Vec::new();
         for edit in edits.into_values() {
@@ -341,14 +354,15 @@ impl<'a> LostChanges<'a> {
         let sized = groups.map(|group| (group.iter().map(bytes).sum(), vec![group]));
         let steps = in_writes(sized).into_iter().map(Step::Edits);
         let steps = steps.chain(fills.into_iter().map(Step::Fill));
-        Ok(steps.map(PuttingBack).collect())
+        let returning = Arc::new(returning);
+        Ok(steps.map(|it| PuttingBack(it, returning.clone())).collect())
     }
 
     /// The write for one step, unless it would overwrite or delete more than the lost writes did. The steps before
     /// it must be shown already. It says that it stands for the `missing` writes.
     pub fn draft(
         &self,
-        PuttingBack(step): &PuttingBack,
+        PuttingBack(step, returning): &PuttingBack,
         missing: &[MissingWrites],
     ) -> Result<Option<Draft>> {
         let (edits, is_strict) = match step {
@@ -374,7 +388,15 @@ impl<'a> LostChanges<'a> {
                 (vec![edit(table, Some(old), Some(new))], false)
             }
         };
-        let mut draft = Draft::new(self.tables, edits, &BTreeSet::new(), is_strict)?;
+        let schema = self.tables.catalog().schema();
+        let inserted = edits.iter().filter(|it| it.old.is_none());
+        let keys = inserted.filter_map(|it| Some(Key::primary(&schema[it.table], it.row()?)));
+        let returning = keys.filter_map(|key| returning.get(&key).map(|it| (key, it.clone())));
+        let arrivals = Arrivals {
+            returning: returning.collect(),
+            ..Arrivals::default()
+        };
+        let mut draft = Draft::new(self.tables, edits, &arrivals, is_strict)?;
         for part in draft.parts.values_mut() {
             part.terms.additions.after_loss.stands_for = Some(missing.to_vec());
         }
@@ -388,7 +410,7 @@ impl<'a> LostChanges<'a> {
         changes: impl IntoIterator<Item = &'c LostChange>,
     ) -> Result<Vec<Option<usize>>> {
         let (schema, mut places) = (self.tables.catalog().schema(), BTreeMap::new());
-        for (index, PuttingBack(step)) in steps.into_iter().enumerate() {
+        for (index, PuttingBack(step, _)) in steps.into_iter().enumerate() {
             let rows: Vec<_> = match step {
                 Step::Edits(groups) => (groups.iter().flatten())
                     .filter_map(|it| Some((it.table, it.row()?)))

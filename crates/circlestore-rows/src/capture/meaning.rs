@@ -14,31 +14,35 @@ use super::{
     restore::{key_of, row_of},
 };
 use crate::{
-    Handover, Handovers, OpenedPart, Read, Result, RowChange, Value,
+    Handover, Identity, OpenedPart, Read, Result, RowChange, Value,
     key::Key,
     schema::{ReferenceId, TableId},
     state::{catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
 
-/// For each row whose key a write has updated, its first key and its last. Both are the same for a row that it
-/// [replaces](super::replacements).
+/// For each row whose key a write has updated, its first key and its last.
 #[derive(Default)]
 pub(super) struct Rekeyed(pub(super) Vec<(Key, Key)>);
 
 impl Rekeyed {
     /// Follows the departures of a write, in order. `tables` are as they were before it. Also returns the keys to which it
-    /// has moved rows that it had inserted.
+    /// has brought rows that it had inserted.
     pub(super) fn of(
         tables: Tables<'_>,
         departures: &[(Key, Departure)],
     ) -> Result<(Self, BTreeSet<Key>)> {
         let catalog = tables.catalog();
         let (mut first_keys, mut left) = (BTreeMap::new(), BTreeSet::new());
+        let mut of_new_rows = BTreeSet::new();
         for (key, departure) in departures {
             let update = match departure {
                 Departure::Rekeyed(update) => Some(update),
-                Departure::Deleted | Departure::Succeeded { .. } => None,
+                Departure::Deleted => None,
+                Departure::Succeeded => {
+                    of_new_rows.insert(key.clone());
+                    None
+                }
                 Departure::Reached(_) | Departure::Assigned(_) => continue,
             };
             // A row that has a key which another has left was inserted by this write, unless it came from elsewhere.
@@ -51,10 +55,11 @@ impl Rekeyed {
                 first_keys.insert(Key::primary(table, &update.new), first);
             }
         }
-        let (mut pairs, mut of_new_rows) = (Vec::new(), BTreeSet::new());
+        let mut pairs = Vec::new();
         for (last, first) in first_keys {
             match first {
-                Some(first) if *first == last => {}
+                // Whichever rows have had the key meanwhile, its first is back.
+                Some(first) if *first == last => drop(of_new_rows.remove(&last)),
                 Some(first) if tables.row_with(first)?.1.is_some() => {
                     pairs.push((first.clone(), last))
                 }
@@ -81,11 +86,10 @@ impl Rekeyed {
             let indexes = BTreeMap::from_iter(keys.zip(0..));
             let pair =
                 |(first, last): &(Key, Key)| Some((*indexes.get(first)?, *indexes.get(last)?));
-            part.terms.additions.rekeyed = (self.0.iter().filter(|it| it.0 != it.1))
-                .filter_map(pair)
-                .collect();
+            part.terms.additions.rekeyed = self.0.iter().filter_map(pair).collect();
 
-            let (mut passed, mut handovers) = (BTreeSet::new(), Handovers::default());
+            let mut passed = BTreeSet::new();
+            let mut handovers = std::mem::take(&mut part.terms.additions.handovers);
             for key in self.keys() {
                 let change = indexes.get(key).map(|&it| &part.changes[it as usize]);
                 if (lasts.contains(key) || !matches!(change, Some(RowChange::Delete { .. })))
@@ -93,7 +97,6 @@ impl Rekeyed {
                     && table.audience_of(&row) == Some(audience)
                 {
                     passed.insert(key);
-                    part.note_seen(tables.passed_by(audience, key)?);
                     draft.used.insert((audience, Fingerprint::of(table, &row)));
                     draft.inserted.0.push(Fingerprint::of(table, &row));
                     let children = cascades::children(tables, table, &row, audience)?;
@@ -117,6 +120,11 @@ impl Rekeyed {
                     });
                     let [from, to] = [from?, to?]
                         .map(|row| table.sent_key().map(|id| row[id].clone()).collect());
+                    for key in [first, last] {
+                        let born = (tables.row_with(key)?.1).map(|_| tables.born(audience, key));
+                        let seen = born.transpose()?.map(Identity::of).unwrap_or_default();
+                        part.identities.handovers.push(seen);
+                    }
                     handovers.rows.push(Handover {
                         table: table.id,
                         from,
@@ -140,12 +148,12 @@ pub(super) struct Meaning {
 }
 
 impl Meaning {
-    /// `deleted` has the rows that were deleted before cascades were spelled out.
+    /// `deleted` has the rows that were deleted before cascades were spelled out. A row that is `replaced` is sent as she meant it.
     pub(super) fn of(
         tables: Tables<'_>,
         edits: &[RowEdit],
         deleted: &BTreeSet<Key>,
-        rekeyed: &Rekeyed,
+        (rekeyed, replaced): (&Rekeyed, &BTreeSet<Key>),
     ) -> Result<Self> {
         let catalog = tables.catalog();
         let key_of =
@@ -169,19 +177,13 @@ impl Meaning {
         by_key.extend(unchanged.iter().filter_map(|it| Some((key_of(it)?, it))));
         let (mut meaning, mut updates) = (Self::default(), Vec::new());
         let (mut firsts, mut lasts) = (BTreeSet::new(), BTreeSet::new());
-        let mut replacements = Vec::new();
         for (first, last) in &rekeyed.0 {
             if let (Some(from), Some(to)) = (by_key.get(first), by_key.get(last))
                 && let (Some(old), Some(new)) = (from.old.clone(), to.new.clone())
             {
                 let table = from.table;
-                if first == last {
-                    let (old, new) = (None, Some(new));
-                    replacements.push(RowEdit { table, old, new });
-                } else {
-                    updates.push(KeyUpdate { table, old, new });
-                    firsts.insert(first);
-                }
+                updates.push(KeyUpdate { table, old, new });
+                firsts.insert(first);
                 lasts.insert(last);
             }
         }
@@ -194,9 +196,10 @@ impl Meaning {
                 new: Some(new),
             });
         }
-        let removed = by_key
-            .iter()
-            .filter(|(key, it)| !firsts.contains(key) && (it.new.is_none() || lasts.contains(key)));
+        let removed = by_key.iter().filter(|(key, it)| {
+            !firsts.contains(key)
+                && (it.new.is_none() || lasts.contains(key) || replaced.contains(key))
+        });
         let removed = removed.filter_map(|(_, it)| Some((it.table, it.old.as_ref()?)));
         let gone = BTreeSet::from_iter(
             removed.flat_map(|(table, row)| catalog.referenced_values(table, row)),
@@ -205,7 +208,7 @@ impl Meaning {
             let new = actions.take_back(old, new, table);
             defaults::take_back(tables, &catalog.schema()[table], (old, new), &gone)
         };
-        for (key, &edit) in &by_key {
+        for (key, &edit) in by_key.iter().filter(|it| !replaced.contains(it.0)) {
             let (has_left, has_come) = (firsts.contains(key), lasts.contains(key));
             let (old, new) = match (&edit.old, &edit.new) {
                 (old, new) if has_left || has_come => (
@@ -223,7 +226,6 @@ impl Meaning {
             meaning.implied.insert(key.clone());
             meaning.meant.push(RowEdit { table, old, new });
         }
-        meaning.meant.extend(replacements);
         meaning.meant.retain(|it| it.old != it.new);
         Ok(meaning)
     }

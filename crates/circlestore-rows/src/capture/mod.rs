@@ -1,10 +1,10 @@
 //! The app's side: its SQL, run in a sandbox, and the write that its changes add up to.
 
 mod actions;
+mod arrivals;
 pub(crate) mod authorizer;
 mod cascades;
 
-mod converted_parents;
 mod counters;
 mod defaults;
 mod deferring;
@@ -25,14 +25,13 @@ mod meaning;
 mod missed_writes;
 pub(crate) mod moving;
 pub(crate) mod new_keys;
+mod other_rows;
 mod parents;
-mod passed_keys;
 pub(crate) mod plain_copy;
 pub(crate) mod reads;
 pub(crate) mod recorder;
 mod renumbering;
 mod repeated_changes;
-mod replacements;
 mod retried_keys;
 
 mod restore;
@@ -59,7 +58,7 @@ pub use missed_writes::MissedWrites;
 pub use parents::RestorePlanner;
 pub use repeated_changes::{LeftKeys, Overlap, RepeatedChanges};
 pub use restore::ConflictResolver;
-pub use retrying::{Retrier, RetryTerms};
+pub use retrying::{MadeFor, Retrier, RetryTerms};
 pub use undeleting::{UndoPlanner, UndoProgress, UndoStage};
 
 pub use history::{LoggedChange, RowFilter};
@@ -69,5 +68,5 @@ pub(crate) use sandbox::Sandbox;
 pub use splitting::FirstRows;
 pub use sql::ResultSet;
 
-pub use passed_keys::ShownWrite;
+pub use other_rows::Onto;
 pub use undeleting::Undeleting;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::Audience;
 
-use super::{Draft, cascades::children};
+use super::{Draft, arrivals::Arrivals, cascades::children};
 use crate::{
     Error, Result, Value, WritePurpose,
     key::Key,
@@ -80,7 +80,7 @@ pub(crate) fn draft_move(
             return Err(crate::Loss::DuplicateKey.because(taken));
         }
     }
-    let mut draft = Draft::new(tables, edits, &BTreeSet::new(), true)?;
+    let mut draft = Draft::new(tables, edits, &Arrivals::default(), true)?;
     draft
         .parts
         .values_mut()

@@ -5,10 +5,7 @@
 //! which the restore then depends. A parent that is there again is left as it is, so it does no
 //! harm if those writes apply and the restore has to be repeated.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use circlestore_protocol::{Audience, WriteId};
 
@@ -16,7 +13,7 @@ use super::{
     Draft,
     deferring::Deferred,
     dependencies::Assumptions,
-    passed_keys::ShownWrite,
+    other_rows::{Onto, OtherRows},
     restore::{self, Restoration},
     splitting::{fits_in_one_write, in_order, in_writes},
     undeleting::Recorded,
@@ -57,7 +54,12 @@ pub(super) fn steps_to_insert(
     let fills = in_writes(deferred.into_iter().map(sized))
         .into_iter()
         .map(Step::Fill);
-    let weigh = |group: Vec<RowEdit>| (group.iter().map(Recorded::room_for).sum(), group);
+    let weigh = |group: Vec<RowEdit>| {
+        (
+            group.iter().map(|it| Recorded::room_for(catalog, it)).sum(),
+            group,
+        )
+    };
     let inserts = in_writes(in_order(catalog, inserts).into_iter().map(weigh));
     sharing(inserts.into_iter().map(Step::Edits).chain(fills), basis)
 }
@@ -75,20 +77,20 @@ enum Step {
 /// Plans and drafts the steps of a restore that is too large for one write.
 pub struct RestorePlanner<'a> {
     tables: Tables<'a>,
-    undecided: &'a [ShownWrite],
+    onto: Onto,
 }
 
 impl<'a> RestorePlanner<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
         Self {
             tables,
-            undecided: &[],
+            onto: Onto::default(),
         }
     }
 
-    /// For a device that shows these undecided writes, in order.
-    pub fn over(self, undecided: &'a [ShownWrite]) -> Self {
-        Self { undecided, ..self }
+    /// For a restore that may reach these rows.
+    pub fn onto(self, onto: Onto) -> Self {
+        Self { onto, ..self }
     }
 
     /// The parents that must be queued, in this order, before the restore of `write` is drafted.
@@ -103,11 +105,12 @@ impl<'a> RestorePlanner<'a> {
         let tables = self.tables;
         // The values to leave out are chosen as if no parent were there, so that they are the same
         // on every try. An earlier one may have inserted a row and got no further.
-        let passed = restore::passed_keys(tables, position, &audiences, self.undecided)?;
-        let mut restoration = Restoration::of_kept_parents(tables, passed);
+        let others = OtherRows::at(tables, (position, &audiences), self.onto)?;
+        let mut restoration = Restoration::of_kept_parents(tables, others);
         restoration.bring_back_parents(position, &audiences)?;
         let (kept, assumptions) = restoration.finish()?;
-        let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
+        let mut recorded = Recorded::rows_at(tables, Audience::Store, position)?;
+        recorded.arrivals = restoration.arrivals;
         let (kept, deferred) = recorded.make_fit(tables, kept)?;
 
         let present = |table, row: &Row| tables.row(&self.tables.catalog().schema()[table], row);
@@ -142,7 +145,11 @@ impl<'a> RestorePlanner<'a> {
         // A part that restores the store's own conflicts cannot also name deleted rows.
         let must_go_ahead = audiences.contains(&Audience::Store)
             && inserts.iter().any(|it| recorded.has(tables, it));
-        if fills.is_empty() && appends.is_empty() && fits_in_one_write(&inserts) && !must_go_ahead {
+        if fills.is_empty()
+            && appends.is_empty()
+            && fits_in_one_write(tables.catalog(), &inserts)
+            && !must_go_ahead
+        {
             return Ok(Vec::new());
         }
         let appends = sharing(
@@ -179,7 +186,7 @@ impl<'a> RestorePlanner<'a> {
             }
         };
         let tables = self.tables;
-        let mut draft = Draft::new(tables, edits, &BTreeSet::new(), false)?;
+        let mut draft = Draft::new(tables, edits, &basis.1.arrivals, false)?;
         draft.assumptions = basis.0.clone();
         for part in draft.parts.values_mut() {
             part.terms.purpose = purpose.clone();

@@ -15,6 +15,7 @@ use rusqlite::{Connection, Statement, hooks::PreUpdateCase, types::ValueRef};
 use super::{
     Draft, Sandbox,
     actions::{ActionRunner, DeleteActions},
+    arrivals::Arrivals,
     authorizer::StatementOrigin,
     counters::Counters,
     departures::{Departure, Departures},
@@ -70,11 +71,10 @@ pub(crate) enum WriteStage {
 /// The net effect of a capture.
 pub(super) struct Captured {
     pub edits: Vec<RowEdit>,
-    minted: BTreeSet<[u8; 16]>,
-    made_keys: BTreeSet<(TableId, i64)>,
+    arrivals: Arrivals,
     strict: bool,
     rekeyed: Rekeyed,
-    /// The keys under which it has inserted a row in the place of another.
+    /// The keys under which it has inserted a row in the place of another, where no insert is sent for that.
     succeeded: Vec<Key>,
 }
 
@@ -161,8 +161,7 @@ impl Recording {
                     .note_delete((catalog.schema(), table), key, is_in_a_trigger, row);
             }
             (None, Some((key, _))) if self.touched.contains(key) => {
-                let by_replace = self.actions.has_just_freed(key);
-                (self.departures).push(key.clone(), Departure::Succeeded { by_replace });
+                self.departures.push(key.clone(), Departure::Succeeded);
             }
             _ => {}
         }
@@ -308,30 +307,24 @@ pub(crate) fn finish_capture(
 ) -> Result<Draft> {
     let Captured {
         edits,
-        minted,
-        made_keys,
+        arrivals,
         strict,
         rekeyed,
         succeeded,
     } = take_edits(tables, sandbox, local_tables)?;
-    let mut draft = Draft::of_statements(tables, edits, &minted, strict.then_some(&rekeyed))?;
-    let handed_over = rekeyed.keys();
+    let mut draft = Draft::of_statements(tables, edits, &arrivals, strict.then_some(&rekeyed))?;
     for key in succeeded {
-        let (table, former) = tables.row_with(&key)?;
+        let table = key.table(tables.catalog().schema());
         let row = key.like(table);
         if table
             .audience_of(&row)
             .is_some_and(|it| draft.parts.contains_key(&it))
         {
-            let fingerprint = Fingerprint::of(table, &row);
-            draft.inserted.0.push(fingerprint);
-            if former.is_some() && !handed_over.contains(&key) {
-                draft.inserted.0.push(fingerprint.replaced());
-            }
+            draft.inserted.0.push(Fingerprint::of(table, &row));
         }
     }
     for part in draft.parts.values_mut() {
-        new_keys::mark_inserts(tables.catalog().schema(), &made_keys, part);
+        new_keys::mark_inserts(tables.catalog().schema(), &arrivals.made_keys, part);
     }
     Ok(draft)
 }
@@ -382,7 +375,7 @@ pub(super) fn take_edits(
     if recording.unreadable_key {
         return Err(Error::InvalidText);
     }
-    let (mut rekeyed, mut freed) = Rekeyed::of(tables, &departures)?;
+    let (rekeyed, freed) = Rekeyed::of(tables, &departures)?;
     let left = BTreeSet::from_iter(rekeyed.0.iter().map(|it| &it.0));
     let (mut edits, mut strict) = (Vec::new(), recording.strict || !left.is_empty());
     let (catalog, mut gone, mut cascaded) = (tables.catalog(), BTreeSet::new(), Vec::new());
@@ -425,16 +418,19 @@ pub(super) fn take_edits(
         .iter_mut()
         .for_each(|edit| reached.undo_nulling(catalog, edit));
     edits.retain(|edit| edit.old != edit.new);
-    let (mut succeeded, mut by_replace) = (Vec::new(), BTreeSet::new());
-    for (key, departure) in &departures {
-        match departure {
-            Departure::Succeeded { by_replace: true } => by_replace.insert(key.clone()),
-            Departure::Succeeded { by_replace: false } => freed.insert(key.clone()),
-            _ => continue,
-        };
-        succeeded.push(key.clone());
-    }
-    rekeyed.add_replaced(catalog, &edits, (&freed, &by_replace));
+    let mut arrivals = Arrivals {
+        minted: recording.minted,
+        made_keys: recording.made_keys,
+        ..Arrivals::default()
+    };
+    arrivals.follow(catalog, edits.iter(), (&rekeyed, &freed));
+    let succeeded = departures
+        .iter()
+        .filter(|it| matches!(it.1, Departure::Succeeded));
+    let succeeded = succeeded
+        .map(|it| it.0.clone())
+        .filter(|it| !arrivals.replaced.contains(it))
+        .collect();
     if (sends_an_action || !rekeyed.0.is_empty()) && !std::mem::replace(&mut strict, true) {
         for edit in edits.iter_mut().filter(|it| it.new.is_none()) {
             if let Some(like) = edit.old.take() {
@@ -444,8 +440,7 @@ pub(super) fn take_edits(
     }
     Ok(Captured {
         edits,
-        minted: recording.minted,
-        made_keys: recording.made_keys,
+        arrivals,
         strict,
         rekeyed,
         succeeded,

@@ -18,25 +18,25 @@ use circlestore_protocol::{Audience, Position, WriteId, limits};
 use rusqlite::Connection;
 
 use super::{
-    Draft, defaults,
+    Draft,
+    arrivals::Arrivals,
+    defaults,
     dependencies::Assumptions,
     late_writes::with_dropped_values,
     meaning::Rekeyed,
-    passed_keys::{PassedKeys, ShownWrite},
+    other_rows::{ListedParent, Onto, OtherRows, listed_parents},
     retried_keys,
     stranded::take_stranded,
     undeleting::Recorded,
 };
 use crate::{
-    Error, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
+    Error, Identities, Loss, OpenedPart, Read, Restored, Result, RowChange, Value, WritePurpose,
     fold::is_beyond_a_refill,
-    key::Key,
+    key::{Key, ShortHash},
     schema::{LATEST, OnDelete, Table},
     state::{
-        deletions::vacated::{KeyHistory, keys_of},
         edit::RowEdit,
-        kept::{Content, Kept, Redo, Redoing, Unreadable},
-        orphans::Parent,
+        kept::{Kept, Redo, Redoing, Unreadable},
         position_at, sql,
         tables::Tables,
     },
@@ -59,8 +59,10 @@ const PARENT_LOST: Error = Error::CannotRestore(
     "a migration has changed its deleted parent in a way that a restore cannot follow; insert the parent again, and \
      then restore",
 );
-const KEY_HAS_PASSED: Error = Error::CannotRestore(
-    "the key of a row that it changes or references belongs to another row now",
+pub(super) const KEY_HAS_PASSED: &str = "the key of a row that it changes or references belongs to another row now; if it is meant for that row, ask for it \
+     to go onto the present rows";
+const NEW_CHILDREN: Error = Error::CannotRestore(
+    "it puts a new row in the place of one whose children have changed since; make the change again",
 );
 const ALL: Range<u32> = 0..u32::MAX;
 /// The most bytes that a restore spells out. The rest of a write's limit is for the names and the
@@ -94,8 +96,12 @@ pub(super) struct Restoration<'a> {
     ignores_present_rows: bool,
     /// Whether a deleted parent could not be converted. That matters only if no row has taken its place.
     lacks_a_parent: bool,
-    /// The keys that no longer name the rows that its changes mean.
-    passed: PassedKeys,
+    others: OtherRows,
+    /// The writes whose rows a change from before format 9 means too.
+    builds_on: BTreeSet<WriteId>,
+    pub(super) arrivals: Arrivals,
+    /// For each part, a hash of the children that its author left under the rows that she replaced.
+    children_seen: BTreeSet<ShortHash>,
     /// Whether it carries a delete action, and so must be strict.
     sends_an_action: bool,
 }
@@ -104,14 +110,14 @@ pub(super) struct Restoration<'a> {
 #[derive(Clone, Copy)]
 pub(super) enum Returning<'a> {
     All,
-    /// For an undo, which knows the keys that have passed: only the rows that were set aside.
-    SetAside(&'a PassedKeys),
+    /// For an undo, which knows the other rows: only those that were set aside.
+    SetAside(&'a OtherRows),
 }
 
 /// Drafts the writes that dismiss or restore conflicts.
 pub struct ConflictResolver<'a> {
     tables: Tables<'a>,
-    undecided: &'a [ShownWrite],
+    onto: Onto,
     builds_on: &'a [WriteId],
 }
 
@@ -119,17 +125,17 @@ impl<'a> ConflictResolver<'a> {
     pub(crate) fn new(tables: Tables<'a>) -> Self {
         Self {
             tables,
-            undecided: &[],
+            onto: Onto::default(),
             builds_on: &[],
         }
     }
 
-    /// For a device that shows these undecided writes, in order.
-    pub fn over(self, undecided: &'a [ShownWrite]) -> Self {
-        Self { undecided, ..self }
+    /// For a restore that may reach these rows.
+    pub fn onto(self, onto: Onto) -> Self {
+        Self { onto, ..self }
     }
 
-    /// For the restore of a write that means the rows which these writes have brought to their keys.
+    /// For the restore of a write from before format 9, which also means the rows that these writes have brought to their keys.
     pub fn building_on(self, builds_on: &'a [WriteId]) -> Self {
         Self { builds_on, ..self }
     }
@@ -183,24 +189,23 @@ impl<'a> ConflictResolver<'a> {
         let count = kept.len();
         tables.leave_out_deleted_since(&mut kept)?;
         let has_left_out = kept.len() < count;
-        let (mut carried_over, passed) = match returning {
-            Returning::SetAside(passed) => (
+        let (mut carried_over, others) = match returning {
+            Returning::SetAside(others) => (
                 Vec::from_iter(kept.extract_if(.., |it| !it.is_set_aside())),
-                passed.clone(),
+                others.clone(),
             ),
             Returning::All => (
                 Vec::new(),
-                passed_keys(tables, position, &audiences, self.undecided)?
-                    .building_on(self.builds_on),
+                OtherRows::at(tables, (position, &audiences), self.onto)?,
             ),
         };
-        carried_over.extend(take_stranded(tables, &mut kept, &passed)?);
+        carried_over.extend(take_stranded(tables, &mut kept, &others)?);
         if kept.is_empty() && !carried_over.is_empty() {
             return Err(Loss::ParentMissing
                 .because("each row to be restored references one that is gone, or whose key another row has now"));
         }
 
-        let mut restoration = Restoration::new(tables, passed);
+        let mut restoration = Restoration::new(tables, others, self.builds_on);
         // A lost change may be to a row that the same write set aside.
         kept.sort_by_key(|conflict| !conflict.is_set_aside());
         let mut dropped = Vec::new();
@@ -213,7 +218,8 @@ impl<'a> ConflictResolver<'a> {
         }
         let rekeyed = restoration.redo_all(kept)?;
         let is_strict = !rekeyed.0.is_empty() || restoration.sends_an_action;
-        if is_strict {
+        // Only a change that is sent can follow the delete of its key.
+        if is_strict || !restoration.arrivals.replaced.is_empty() {
             restoration.nameable.clear();
         }
         if rekeyed.0.is_empty() && !tables.rules_at(position)?.parts_have_additions {
@@ -229,7 +235,7 @@ impl<'a> ConflictResolver<'a> {
         let mut nameable = std::mem::take(&mut restoration.nameable);
         let lacks_a_parent = restoration.lacks_a_parent;
         let (edits, assumptions) = restoration.finish()?;
-        let mut draft = match Draft::new(tables, edits, &BTreeSet::new(), is_strict) {
+        let mut draft = match Draft::new(tables, edits, &restoration.arrivals, is_strict) {
             Err(Error::Rule(it)) if it.loss == Loss::ParentMissing && lacks_a_parent => {
                 return Err(PARENT_LOST);
             }
@@ -260,7 +266,6 @@ impl<'a> ConflictResolver<'a> {
         }
         let recorded = Recorded::rows_at(tables, Audience::Store, position)?;
         recorded.name_in(tables, &mut draft);
-        name_former_passings(tables, position, &mut draft)?;
         carried_over.sort_by_key(|it| it.ordinal);
         for conflict in carried_over {
             let terms = &mut draft.parts.entry(conflict.audience).or_default().terms;
@@ -296,6 +301,7 @@ impl<'a> ConflictResolver<'a> {
             name_all(&draft.parts, false)
         };
         rekeyed.mark(tables, &mut draft)?;
+        restoration.check_children(&draft)?;
         Ok(draft)
     }
 
@@ -378,27 +384,6 @@ pub(super) fn find_conflicts(
     ))
 }
 
-/// Has the store's part say which of their keys' rows its parents are, where a migration at `position` has deleted them.
-fn name_former_passings(tables: Tables<'_>, position: Position, draft: &mut Draft) -> Result<()> {
-    let part = draft.parts.get_mut(&Audience::Store);
-    let Some(part) = part.filter(|it| it.terms.purpose == WritePurpose::Restore(None)) else {
-        return Ok(());
-    };
-    let (history, mut writes) = (KeyHistory::new(tables, Audience::Store), Vec::new());
-    for change in &part.changes {
-        let (table, row) = row_of(tables, Audience::Store, change);
-        for key in keys_of(tables.catalog(), table, LATEST, &row).into_keys() {
-            let left = history.first_vacated(key, position)?;
-            writes.extend(
-                left.filter(|it| it.at == position)
-                    .and_then(|it| it.passed_by()),
-            );
-        }
-    }
-    part.note_seen(writes);
-    Ok(())
-}
-
 /// Adds what lost changes had set in dropped columns, so that readers keep it as `ColumnDropped`. Returns those rows' keys.
 fn send_dropped_values(
     tables: Tables<'_>,
@@ -440,13 +425,19 @@ fn naming(
     chosen: &BTreeMap<&Key, &Nameable>,
 ) -> OpenedPart {
     let (mut changes, mut reads) = (Vec::new(), Vec::new());
-    for (change, read) in part.changes_and_reads() {
+    let mut identities = Identities {
+        present: part.identities.present.clone(),
+        ..Identities::default()
+    };
+    for ((change, read), identity) in part.changes_and_reads().zip(part.identities.changes.iter()) {
         let (table, row) = row_of(tables, audience, change);
         if !chosen.contains_key(&Key::primary(table, &row)) {
             changes.push(change.clone());
             reads.push(read.clone());
+            identities.changes.push(identity.clone());
         }
     }
+    identities.changes.trim();
     let mut terms = crate::PartConditions {
         strict: part.terms.strict,
         purpose: part.terms.purpose.clone(),
@@ -454,7 +445,7 @@ fn naming(
         ..crate::PartConditions::default()
     };
     (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
-    (terms.additions.seen).clone_from(&part.terms.additions.seen);
+    (terms.additions.handovers).clone_from(&part.terms.additions.handovers);
     if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
         let mut own: Vec<_> = chosen
             .values()
@@ -478,6 +469,7 @@ fn naming(
     terms.reads = reads;
     OpenedPart {
         changes,
+        identities,
         terms,
         ..OpenedPart::default()
     }
@@ -519,7 +511,7 @@ pub(super) fn row_of<'a>(
 }
 
 impl<'a> Restoration<'a> {
-    pub(super) fn new(tables: Tables<'a>, passed: PassedKeys) -> Self {
+    pub(super) fn new(tables: Tables<'a>, others: OtherRows, builds_on: &[WriteId]) -> Self {
         Self {
             tables,
             edits: BTreeMap::new(),
@@ -528,15 +520,18 @@ impl<'a> Restoration<'a> {
             ignores_present_rows: false,
             lacks_a_parent: false,
             sends_an_action: false,
-            passed,
+            others,
+            builds_on: builds_on.iter().copied().collect(),
+            arrivals: Arrivals::default(),
+            children_seen: BTreeSet::new(),
         }
     }
 
     /// One that inserts each parent as the conflicts keep it, even if it is there again.
-    pub(super) fn of_kept_parents(tables: Tables<'a>, passed: PassedKeys) -> Self {
+    pub(super) fn of_kept_parents(tables: Tables<'a>, others: OtherRows) -> Self {
         Self {
             ignores_present_rows: true,
-            ..Self::new(tables, passed)
+            ..Self::new(tables, others, &[])
         }
     }
 
@@ -546,12 +541,28 @@ impl<'a> Restoration<'a> {
         let (inserts, others): (Vec<_>, Vec<_>) = changes.into_iter().partition(Kept::is_an_insert);
         others.iter().try_for_each(|it| self.redo(it))?;
         self.sends_an_action = defaults::run(self.tables, &mut self.edits)?;
-        let mut rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
+        let rekeyed = retried_keys::follow_new_keys(self.tables, &mut self.edits)?;
         let freed = self.edits.iter().filter(|it| it.1.deleted().is_some());
-        let freed = Vec::from_iter(freed.map(|it| it.0.clone()));
+        let freed = BTreeSet::from_iter(freed.map(|it| it.0.clone()));
         inserts.iter().try_for_each(|it| self.redo(it))?;
-        rekeyed.add_replaced_again(self.tables, &self.edits, freed)?;
+        (self.arrivals).follow(
+            self.tables.catalog(),
+            self.edits.values(),
+            (&rekeyed, &freed),
+        );
         Ok(rekeyed)
+    }
+
+    /// Refuses the draft of these edits if it leaves other children under a replaced row than its author did. A child that has
+    /// come since would pass to the new row.
+    pub(super) fn check_children(&self, draft: &Draft) -> Result<()> {
+        let parts = draft.parts.values().map(|it| &it.terms.additions.handovers);
+        let mut left = parts.filter(|it| it.rows.is_empty() || !self.arrivals.replaced.is_empty());
+        let is_new = |hash: ShortHash| !self.children_seen.contains(&hash);
+        match left.any(|it| it.hash_of_children_seen().is_some_and(is_new)) {
+            true => Err(NEW_CHILDREN),
+            false => Ok(()),
+        }
     }
 
     fn redo(&mut self, conflict: &Kept) -> Result<()> {
@@ -561,18 +572,18 @@ impl<'a> Restoration<'a> {
         let folding = || Ok::<_, Error>(Redoing::Folding(LATEST, tables.format_at(LATEST)?));
         let is_read_alike = tables.catalog().schema().latest_position() <= conflict.position
             || (conflict.redo(tables, folding()?)?).is_ok_and(|it| it == redo);
-        let Some(Redo { change, amounts }) = redo else {
+        let Some(Redo {
+            mut change,
+            amounts,
+        }) = redo
+        else {
             return Ok(());
         };
+        (self.children_seen).extend(conflict.recorded_identity().and_then(|it| it.children_seen));
+        let is_redirected = self.keep_to_its_rows(conflict, &mut change)?;
         let (table, row) = row_of(tables, conflict.audience, &change);
         let key = Key::primary(table, &row);
-        if !matches!(change, RowChange::Insert { .. })
-            && self.passed.contains(&key)
-            && tables.row(table, &row)?.is_some()
-        {
-            return Err(KEY_HAS_PASSED);
-        }
-        let mut is_nameable = is_read_alike && !self.edits.contains_key(&key);
+        let mut is_nameable = is_read_alike && !is_redirected && !self.edits.contains_key(&key);
         let (edit, mut read) = (self.edit_of(table, &row)?, Read::new());
         let mut relies_on_row = false;
         match (change, &mut edit.new) {
@@ -645,6 +656,55 @@ impl<'a> Restoration<'a> {
         Ok(())
     }
 
+    /// Fails if a change would reach another row than it was made for, and takes from it the references that it can do without and
+    /// that would. Returns whether readers would give it other rows than it has here, if it were only named.
+    fn keep_to_its_rows(&mut self, conflict: &Kept, change: &mut RowChange) -> Result<bool> {
+        let (tables, audience) = (self.tables, conflict.audience);
+        let meant = conflict.identity(tables, (LATEST, change), &self.builds_on)?;
+        let (table, mut row) = row_of(tables, audience, change);
+        let (key, is_an_insert) = (
+            Key::primary(table, &row),
+            matches!(change, RowChange::Insert { .. }),
+        );
+        if !is_an_insert && let Some(present) = tables.row(table, &row)? {
+            if self.others.has_taken(tables, (audience, &key), &meant)? {
+                return Err(Error::CannotRestore(KEY_HAS_PASSED));
+            }
+            row = present;
+        }
+        // A row that was set aside comes back with the same restore, and has the rest of an update's references.
+        if let Some(coming) = self
+            .edits
+            .get(&key)
+            .and_then(|it| it.new.as_ref())
+            .filter(|_| !is_an_insert)
+        {
+            row = coming.clone();
+        }
+        if let RowChange::Update { values, .. } = &*change {
+            (values.iter()).for_each(|(id, value)| row[*id] = value.clone());
+        }
+        (self.arrivals.present).extend(self.others.redirections(tables, (table, &row), &meant)?);
+        let is_redirected = conflict.recorded_identity().is_none() && !self.builds_on.is_empty();
+        if (self.others).cut_off(tables, (table, &mut row), &meant, &mut self.assumptions)? {
+            return Err(Error::CannotRestore(KEY_HAS_PASSED));
+        }
+        match change {
+            RowChange::Insert { values, .. } => {
+                *values = table
+                    .sent_columns(LATEST)
+                    .map(|id| std::mem::take(&mut row[id]))
+                    .collect();
+                self.arrivals.returning.insert(key, meant);
+            }
+            RowChange::Update { values, .. } => {
+                (values.iter_mut()).for_each(|(id, value)| *value = row[*id].clone());
+            }
+            RowChange::Delete { .. } => {}
+        }
+        Ok(is_redirected)
+    }
+
     /// Adds the deleted store rows that these audiences' conflicts at `position` keep.
     pub(super) fn bring_back_parents(
         &mut self,
@@ -658,10 +718,11 @@ impl<'a> Restoration<'a> {
             }
             let (listed, is_whole) = listed_parents(self.tables, audience, position)?;
             self.lacks_a_parent |= !is_whole;
-            for (table, row) in &listed {
-                self.bring_back(table, row.clone(), audience, position)?;
+            let rows = Vec::from_iter(listed.iter().map(|it| (it.table, it.row.clone())));
+            for parent in listed {
+                self.bring_back(parent, audience, position)?;
             }
-            self.bring_back_large_parents(audience, position, &listed)?;
+            self.bring_back_large_parents(audience, position, &rows)?;
         }
         Ok(())
     }
@@ -678,22 +739,26 @@ impl<'a> Restoration<'a> {
     ) -> Result<()> {
         let (tables, mut large) = (self.tables, Vec::new());
         for parent in tables.unused_records(audience, position, "change = 'parent'") {
-            large.extend(tables.row_of_record(&parent?, LATEST)?);
+            large.extend(tables.named_row_of_record(&parent?, LATEST)?);
         }
         if audience != Audience::Store && tables.rules_at(position)?.history_keeps_no_rows {
             let listed =
                 BTreeSet::from_iter(listed.iter().map(|(table, row)| Key::primary(table, row)));
-            let is_unlisted = |(table, row): &(&Table, Row)| {
+            let is_unlisted = |(table, row, _): &(&Table, Row, _)| {
                 !table.referenced_by.is_empty() && !listed.contains(&Key::primary(table, row))
             };
             for parent in tables.records_of_parents(position) {
-                large.extend(tables.row_of_record(&parent?, LATEST)?.filter(is_unlisted));
+                large.extend(
+                    tables
+                        .named_row_of_record(&parent?, LATEST)?
+                        .filter(is_unlisted),
+                );
             }
         }
         if large.is_empty() {
             return Ok(());
         }
-        large.retain(|(table, row)| !is_beyond_a_refill(table, LATEST, row));
+        large.retain(|(table, row, _)| !is_beyond_a_refill(table, LATEST, row));
         let mut wanted = BTreeMap::new();
         for (table, row) in listed {
             wanted.extend(parents_in_view(tables, table, row)?);
@@ -711,12 +776,12 @@ impl<'a> Restoration<'a> {
         };
         let mut supplied =
             BTreeSet::from_iter(listed.iter().flat_map(|(table, row)| values_of(table, row)));
-        while let Some(index) = (large.iter()).position(|(table, row)| {
+        while let Some(index) = (large.iter()).position(|(table, row, _)| {
             values_of(table, row)
                 .iter()
                 .any(|it| wanted.contains_key(it))
         }) {
-            let (table, row) = large.remove(index);
+            let (table, row, identity) = large.remove(index);
             let (values, shown) = (values_of(table, &row), tables.row(table, &row)?);
             let is_anothers = |it| shown.is_none() && wanted.get(it) == Some(&true);
             if (values.iter()).any(|it| supplied.contains(it) || is_anothers(it)) {
@@ -728,7 +793,15 @@ impl<'a> Restoration<'a> {
                 table,
                 shown.as_ref().unwrap_or(&row),
             )?);
-            self.bring_back(table, row, audience, position)?;
+            self.bring_back(
+                ListedParent {
+                    table,
+                    row,
+                    identity,
+                },
+                audience,
+                position,
+            )?;
         }
         Ok(())
     }
@@ -736,19 +809,27 @@ impl<'a> Restoration<'a> {
     /// Another circle may have brought the parent back already, and it may have been edited since.
     fn bring_back(
         &mut self,
-        table: &Table,
-        row: Row,
+        ListedParent {
+            table,
+            mut row,
+            identity,
+        }: ListedParent<'_>,
         kept_in: Audience,
         position: Position,
     ) -> Result<()> {
         let key = Key::primary(table, &row);
-        let catalog = self.tables.catalog();
-        if catalog
-            .referenced_values(table.id, &row)
-            .any(|it| self.passed.is_barred(&it))
+        if self.others.leaves_out(self.tables, table, &row)?
+            || self.tables.row(table, &row)?.is_none()
+                && (self.others).cut_off(
+                    self.tables,
+                    (table, &mut row),
+                    &identity,
+                    &mut self.assumptions,
+                )?
         {
             return Ok(());
         }
+        self.arrivals.returning.insert(key.clone(), identity);
         self.nameable.remove(&key);
         // A migration keeps some of the rows that it deletes as they were before its conversion.
         let mut rewrites = self.tables.catalog().schema().rewrites_at(position);
@@ -778,113 +859,13 @@ impl<'a> Restoration<'a> {
             }))
     }
 
-    pub(super) fn finish(mut self) -> Result<(Vec<RowEdit>, Assumptions)> {
-        let mut edits: Vec<RowEdit> = self.edits.into_values().collect();
-        null_missing_parents(self.tables, &self.passed, &mut edits, &mut self.assumptions)?;
-        for edit in &edits {
-            if leads_to_another_row(self.tables, &self.passed, edit)? {
-                return Err(KEY_HAS_PASSED);
-            }
-        }
+    /// Takes the edits out.
+    pub(super) fn finish(&mut self) -> Result<(Vec<RowEdit>, Assumptions)> {
+        let mut edits = Vec::from_iter(std::mem::take(&mut self.edits).into_values());
+        null_missing_parents(self.tables, &mut edits, &mut self.assumptions)?;
         edits.retain(|edit| edit.old != edit.new);
-        Ok((edits, self.assumptions))
+        Ok((edits, std::mem::take(&mut self.assumptions)))
     }
-}
-
-/// The deleted store rows that a circle's conflicts list, as the schema would have them now, and whether all could be converted.
-fn listed_parents<'a>(
-    tables: Tables<'a>,
-    audience: Audience,
-    position: Position,
-) -> Result<(Vec<(&'a Table, Row)>, bool)> {
-    let (mut listed, mut is_whole) = (Vec::new(), true);
-    let deleted_at = tables.basis_of(audience, position)?.first_filed_at;
-    for list in tables.parent_lists(audience, position)? {
-        for parent in serde_json::from_str::<Vec<Parent>>(&list).map_err(|_| UNREADABLE)? {
-            if parent.unverified {
-                continue;
-            }
-            let content = Content {
-                audience: Audience::Store,
-                position: deleted_at,
-                table: &parent.table,
-                columns: &parent.content,
-                is_a_whole_row: true,
-            };
-            match content.redo("insert", tables, Redoing::Drafting)? {
-                Ok(redo) => {
-                    listed.extend(redo.map(|it| row_of(tables, Audience::Store, &it.change)))
-                }
-                Err(Unreadable) => is_whole = false,
-            }
-        }
-    }
-    Ok((listed, is_whole))
-}
-
-/// The keys that no longer name the rows which these audiences' conflicts and deleted rows at a position mean.
-pub(super) fn passed_keys(
-    tables: Tables<'_>,
-    position: Position,
-    audiences: &[Audience],
-    undecided: &[ShownWrite],
-) -> Result<PassedKeys> {
-    let (mut since, mut parents) = (position, Vec::new());
-    let mut compared = [audiences, &[Audience::Store]].concat();
-    for &audience in audiences {
-        since = since.min(tables.basis_of(audience, position)?.keys_before);
-        let (listed, is_whole) = listed_parents(tables, audience, position)?;
-        parents.extend(listed);
-        // A parent that no migration can convert comes back only by hand, with values that nothing can check.
-        compared.retain(|it| is_whole || *it != Audience::Store);
-    }
-    let mut passed = PassedKeys::knowing(tables, (since, &compared), undecided, &parents)?;
-    // A parent that cannot come back keeps out the deleted rows beneath it.
-    loop {
-        let (count, mut free) = (parents.len(), Vec::new());
-        for (table, row) in parents {
-            let mut is_taken = false;
-            for key in tables.catalog().referenced_keys(table.id) {
-                if let Some(values) = key.values(&row)
-                    && passed.contains(&Key::of(table.id, &key.columns, &row))
-                {
-                    is_taken |= tables.has_parent(key.references[0], &values)?;
-                }
-            }
-            let old = tables.row(table, &row)?;
-            is_taken |= old.is_some() && passed.contains(&Key::primary(table, &row));
-            let values = Vec::from_iter(tables.catalog().referenced_values(table.id, &row));
-            let insert = RowEdit {
-                table: table.id,
-                old: None,
-                new: Some(row),
-            };
-            if is_taken || old.is_none() && leads_to_another_row(tables, &passed, &insert)? {
-                values.iter().for_each(|it| passed.bar(it));
-            } else {
-                free.extend(insert.new.map(|row| (table, row)));
-            }
-        }
-        parents = free;
-        if parents.len() == count {
-            return Ok(passed);
-        }
-    }
-}
-
-/// Whether an edit gives its row a parent that it cannot do without, and whose key has passed.
-fn leads_to_another_row(tables: Tables<'_>, passed: &PassedKeys, edit: &RowEdit) -> Result<bool> {
-    for (id, reference) in tables.catalog().schema()[edit.table].references_with_ids() {
-        if reference.holds_at(LATEST)
-            && reference.on_delete != OnDelete::SetNull
-            && edit.changes_any(&reference.columns)
-            && let Some(values) = edit.new.as_ref().and_then(|it| reference.values(it))
-            && passed.misleads(tables, id, &values)?
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }
 
 /// Each value that the row references, and whether a row has it now.
@@ -902,7 +883,6 @@ fn parents_in_view(tables: Tables<'_>, table: &Table, row: &Row) -> Result<Vec<(
 /// Nulls the SET NULL references whose parents have gone since, as the fold would have.
 pub(super) fn null_missing_parents(
     tables: Tables<'_>,
-    passed: &PassedKeys,
     edits: &mut [RowEdit],
     assumptions: &mut Assumptions,
 ) -> Result<()> {
@@ -924,7 +904,7 @@ pub(super) fn null_missing_parents(
                 && old
                     .as_ref()
                     .is_none_or(|it| reference.values(it).as_ref() != Some(&values))
-                && (passed.contains(&parent) || !tables.has_parent(id, &values)?)
+                && !tables.has_parent(id, &values)?
             {
                 if let Some(audience) = table.audience_of(row) {
                     assumptions.add_missing_parent(audience, &parent);

@@ -3,23 +3,28 @@
 //! Its changes are redone as a restore's are. But its author has been shown no conflict, so what she made it depend on
 //! still counts: a `first` column or a strict write's rows must be as she read them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
     Draft,
+    arrivals::Arrivals,
     draft::{Listing, describe},
     later_writes::{self, ChangedLater, Target},
     meaning::Rekeyed,
-    passed_keys::{PassedKeys, ShownWrite},
-    restore::{Restoration, row_of},
+    other_rows::OtherRows,
+    restore::{KEY_HAS_PASSED, Restoration, row_of},
 };
 use crate::{
-    Error, Loss, Result, Value,
+    Error, KeptIdentity, Loss, Result, RowChange, Value,
     key::Key,
-    state::{edit::RowEdit, kept::Kept, tables::Tables},
+    state::{
+        edit::RowEdit,
+        kept::{Kept, RowsMeant},
+        tables::Tables,
+    },
     value::pack,
 };
 
@@ -52,7 +57,7 @@ impl HashedMeaning {
         &self,
         tables: Tables<'_>,
         edits: Vec<RowEdit>,
-        Rekeyed(listed): Rekeyed,
+        (Rekeyed(listed), arrivals): (Rekeyed, &Arrivals),
     ) -> Result<Draft> {
         let schema = tables.catalog().schema();
         let keys = (edits.iter()).filter_map(|it| Some(Key::primary(&schema[it.table], it.row()?)));
@@ -66,7 +71,7 @@ impl HashedMeaning {
             Rekeyed(rekeyed.chain(listed).collect()),
             self.cascaded.iter().filter_map(key).collect(),
         );
-        Draft::strict(tables, edits, &BTreeSet::new(), (&rekeyed, &cascaded))
+        Draft::strict(tables, edits, arrivals, (&rekeyed, &cascaded))
     }
 }
 
@@ -112,6 +117,17 @@ impl RetryTerms {
         }
         Ok(())
     }
+}
+
+/// What tells which rows a rejected write means.
+#[derive(Debug, Clone, Copy)]
+pub struct MadeFor<'a> {
+    /// What [`Retrier::identities_of`] gave for it. The rest counts only if there are none.
+    pub identities: Option<&'a [KeptIdentity]>,
+    /// That of the rows on which it was made.
+    pub position: Position,
+    /// The writes that it builds on, and their retries.
+    pub builds_on: &'a [WriteId],
 }
 
 /// Drafts the writes that make rejected ones again.
@@ -182,20 +198,49 @@ impl Retrier<'_> {
         Some(describe(self.0.catalog(), draft, terms.position, listing))
     }
 
+    /// The rows that each change of its content means. `None` if it was made before format 9.
+    pub fn identities_of(
+        &self,
+        (id, draft): (WriteId, &Draft),
+        terms: &RetryTerms,
+    ) -> Option<Vec<KeptIdentity>> {
+        let mut all = Vec::new();
+        for part in draft.parts.values() {
+            let (changes, identities): (Vec<_>, Vec<_>) = match terms.meaning {
+                Some(_) => (
+                    part.own_changes().chain(part.meant_changes()).collect(),
+                    part.identities_as_meant().collect(),
+                ),
+                None => (
+                    part.changes_and_reads().collect(),
+                    part.identities_as_sent().collect(),
+                ),
+            };
+            for ((change, _), identity) in changes.into_iter().zip(identities) {
+                let mut kept = identity?;
+                // The device's later writes name the row that this one would have inserted.
+                if matches!(change, RowChange::Insert { .. }) {
+                    kept.identity.born.get_or_insert(id.into());
+                }
+                all.push(kept);
+            }
+        }
+        Some(all)
+    }
+
     /// The audiences that a write's content names.
     pub fn audiences_of(content: &str) -> Result<Vec<Audience>> {
         let audiences = listed(content)?.into_iter().map(|it| it.audience.parse());
         audiences.collect::<Result<_, _>>().or(Err(UNREADABLE))
     }
 
-    /// A write that makes the changes in `content` again, and no others. With `made_on`, it reaches no row that
-    /// has taken a key after that position, or by one of those undecided writes, unless it builds on the write that did so.
+    /// A write that makes the changes in `content` again, and no others. It reaches only the rows that they were made for.
     pub fn draft(
         &self,
         content: &str,
         terms: &RetryTerms,
         later: &ChangedLater,
-        made_on: Option<(Position, &[ShownWrite], &[WriteId])>,
+        made_for: MadeFor<'_>,
     ) -> Result<Draft> {
         if terms.is_derived() {
             return Err(Error::CannotRetry(
@@ -203,7 +248,7 @@ impl Retrier<'_> {
             ));
         }
         let mut changes = Vec::new();
-        for it in listed(content)? {
+        for (index, it) in listed(content)?.into_iter().enumerate() {
             let audience = it.audience.parse().or(Err(UNREADABLE))?;
             if self.sets_what_is_dropped(&it, terms.position) {
                 return Err(Error::CannotRetry(
@@ -211,17 +256,18 @@ impl Retrier<'_> {
                 ));
             }
             let change = (it.table, it.change, it.content.to_string());
-            changes.push(Kept::of_rejected(audience, terms.position, change));
+            let meaning = match made_for.identities {
+                Some(all) => RowsMeant::Named(all.get(index).ok_or(UNREADABLE)?.clone()),
+                None => RowsMeant::KeyedBefore(made_for.position.next()),
+            };
+            changes.push(Kept::of_rejected(audience, terms.position, change, meaning));
         }
-        let audiences = Self::audiences_of(content)?;
-        let passed = made_on.map(|(at, shown, earlier)| {
-            PassedKeys::since(self.0, at.next(), &audiences, shown)
-                .map(|it| it.building_on(earlier))
-        });
-        let passed = passed.transpose()?.unwrap_or_default();
         let draft = self
-            .redo(changes, terms, later, passed)
+            .redo(changes, terms, later, made_for.builds_on)
             .map_err(|error| match error {
+                Error::CannotRestore(KEY_HAS_PASSED) => Error::CannotRetry(
+                    "the key of a row that it changes or references belongs to another row now; make the change again",
+                ),
                 Error::CannotRestore(why) => Error::CannotRetry(why),
                 other => other,
             })?;
@@ -256,16 +302,17 @@ impl Retrier<'_> {
         changes: Vec<Kept>,
         terms: &RetryTerms,
         later: &ChangedLater,
-        passed: PassedKeys,
+        builds_on: &[WriteId],
     ) -> Result<Draft> {
-        let mut restoration = Restoration::new(self.0, passed);
+        let mut restoration = Restoration::new(self.0, OtherRows::default(), builds_on);
         let rekeyed = restoration.redo_all(changes)?;
         let (mut edits, assumptions) = restoration.finish()?;
         later_writes::give_way(self.0, &mut edits, (&rekeyed, terms.position), later)?;
         let mut draft = match &terms.meaning {
-            Some(meaning) => meaning.draft(self.0, edits, rekeyed)?,
-            None => Draft::new(self.0, edits, &BTreeSet::new(), terms.is_strict)?,
+            Some(meaning) => meaning.draft(self.0, edits, (rekeyed, &restoration.arrivals))?,
+            None => Draft::new(self.0, edits, &restoration.arrivals, terms.is_strict)?,
         };
+        restoration.check_children(&draft)?;
         draft.assumptions = assumptions;
         Ok(draft)
     }

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Draft, Sandbox, recorder, restore::SPELLED_OUT_BYTES};
+use super::{Draft, Sandbox, arrivals::Arrivals, recorder, restore::SPELLED_OUT_BYTES};
 use crate::{
     Result,
     key::Key,
@@ -25,7 +25,7 @@ pub(crate) fn finish_first_capture(
     local_tables: &LocalTables,
 ) -> Result<Vec<FirstRows>> {
     let edits = recorder::take_edits(tables, sandbox, local_tables)?.edits;
-    let writes = if fits_in_one_write(&edits) {
+    let writes = if fits_in_one_write(tables.catalog(), &edits) {
         vec![edits]
     } else {
         split(tables.catalog(), edits)
@@ -39,18 +39,26 @@ pub(crate) fn finish_first_capture(
 
 /// The write that inserts them. Those before them must be shown already.
 pub(crate) fn draft_first_rows(tables: Tables<'_>, FirstRows(edits): FirstRows) -> Result<Draft> {
-    Draft::new(tables, edits, &BTreeSet::new(), false)
+    let arrivals = Arrivals {
+        are_first: true,
+        ..Arrivals::default()
+    };
+    Draft::new(tables, edits, &arrivals, false)
 }
 
-pub(super) fn fits_in_one_write(inserts: &[RowEdit]) -> bool {
-    inserts.iter().map(bytes_of).sum::<usize>() <= SPELLED_OUT_BYTES
+pub(super) fn fits_in_one_write(catalog: &Catalog, inserts: &[RowEdit]) -> bool {
+    inserts
+        .iter()
+        .map(|it| bytes_of(catalog, it))
+        .sum::<usize>()
+        <= SPELLED_OUT_BYTES
 }
 
 /// The inserts of each write, in order. Rows whose references form a cycle stay together, however
 /// large they are.
 pub(super) fn split(catalog: &Catalog, inserts: Vec<RowEdit>) -> Vec<Vec<RowEdit>> {
     let groups = in_order(catalog, inserts).into_iter();
-    in_writes(groups.map(|group| (group.iter().map(bytes_of).sum(), group)))
+    in_writes(groups.map(|group| (group.iter().map(|it| bytes_of(catalog, it)).sum(), group)))
 }
 
 /// Puts groups of so many bytes into as few writes as their order allows.
@@ -69,9 +77,12 @@ pub(super) fn in_writes<T>(groups: impl Iterator<Item = (usize, Vec<T>)>) -> Vec
     writes
 }
 
-/// At least the size of the insert, which has the row's values, its table and its kind.
-pub(super) fn bytes_of(edit: &RowEdit) -> usize {
-    pack(Vec::new(), &(edit.table, &edit.new)).len()
+/// At least the size of the insert, which has the row's values, its table, its kind and its identity.
+pub(super) fn bytes_of(catalog: &Catalog, edit: &RowEdit) -> usize {
+    const FOR_A_BORN: usize = 16;
+    let table = &catalog.schema()[edit.table];
+    let borns = 1 + table.references.len() + catalog.referenced_keys(table.id).len();
+    pack(Vec::new(), &(edit.table, &edit.new)).len() + borns * FOR_A_BORN
 }
 
 /// The rows in groups, none of which references a later one or takes a unique value from it. A group is one row,

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{passed_keys::PassedKeys, restore::row_of};
+use super::{other_rows::OtherRows, restore::row_of};
 use crate::{
     Result,
     key::Key,
@@ -15,11 +15,11 @@ use crate::{
     },
 };
 
-/// Takes them out of `kept`, with their descendants. A row whose parent's key has `passed` to another row is one of them.
+/// Takes them out of `kept`, with their descendants. A row whose parent's key another row has taken is one of them.
 pub(super) fn take_stranded(
     tables: Tables<'_>,
     kept: &mut Vec<Kept>,
-    passed: &PassedKeys,
+    others: &OtherRows,
 ) -> Result<Vec<Kept>> {
     let catalog = tables.catalog();
     // The rows that wait for each parent which is not there, and the values by which each row can be referenced.
@@ -34,6 +34,8 @@ pub(super) fn take_stranded(
             continue;
         };
         let (table, row) = row_of(tables, conflict.audience, &redo.change);
+        let meant = conflict.identity(tables, (LATEST, &redo.change), &BTreeSet::new())?;
+        let misled = others.misled(tables, (table, &row), &meant)?;
         values.insert(
             index,
             Vec::from_iter(catalog.referenced_values(table.id, &row)),
@@ -54,7 +56,7 @@ pub(super) fn take_stranded(
                 reference.parent_audience(&row, conflict.audience) == Some(conflict.audience);
             if reference.on_delete == OnDelete::SetNull {
                 continue;
-            } else if passed.misleads(tables, id, &named)? {
+            } else if misled.contains(&id) {
                 due.push(index);
             } else if is_in_the_circle && !tables.has_parent(id, &named)? {
                 waiting.entry(parent).or_default().push(index);

@@ -16,11 +16,12 @@ use circlestore_protocol::{Audience, Position, UserId, WriteId};
 
 use super::{
     Draft,
+    arrivals::Arrivals,
     deferring::{Deferred, is_too_large, make_fit},
     dependencies::Assumptions,
+    other_rows::{Onto, OtherRows},
     parents::{RestoreStep, steps_to_edit, steps_to_insert},
-    passed_keys::{PassedKeys, ShownWrite},
-    restore::{ConflictResolver, Returning, null_missing_parents, passed_keys, row_of},
+    restore::{ConflictResolver, Returning, null_missing_parents, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
@@ -28,6 +29,7 @@ use crate::{
     key::Key,
     schema::{LATEST, OnDelete, Table},
     state::{
+        catalog::Catalog,
         deletions::{self, Kind, Record},
         edit::RowEdit,
         sql,
@@ -104,15 +106,19 @@ pub struct Undeleting {
     audiences: Vec<Audience>,
     user: UserId,
     is_admin: bool,
-    passed: PassedKeys,
-    /// The store's rows that are still gone, if it has forgotten the whole delete.
-    forgotten: usize,
+    others: OtherRows,
+    is_forgotten_in_the_store: bool,
 }
 
 impl Undeleting {
     /// The audiences to go through, in this order. The store is first, since circles reference it.
     pub fn audiences(&self) -> &[Audience] {
         &self.audiences
+    }
+
+    /// Whether the store has forgotten what the delete took from it. Nothing then tells how many of those rows are still gone.
+    pub fn is_forgotten_in_the_store(&self) -> bool {
+        self.is_forgotten_in_the_store
     }
 
     /// Whether the table's write rules let the user make the edit that reverses this record.
@@ -135,6 +141,8 @@ pub(super) struct Recorded {
     ordinals: BTreeMap<(Key, bool), u32>,
     /// Whether this is for the undo of a delete from before format 7, which names that delete and none of its records.
     is_legacy: bool,
+    /// Which rows come back, for those that are spelled out.
+    pub(super) arrivals: Arrivals,
 }
 
 impl Recorded {
@@ -168,8 +176,8 @@ impl Recorded {
 
     /// A named row takes next to no room in a write. It counts in full all the same, since every reader holds all
     /// of a write's rows in memory.
-    pub(super) fn room_for(edit: &RowEdit) -> usize {
-        bytes_of(edit) + BESIDE_A_ROW
+    pub(super) fn room_for(catalog: &Catalog, edit: &RowEdit) -> usize {
+        bytes_of(catalog, edit) + BESIDE_A_ROW
     }
 
     /// Takes values out of those inserts that have to be spelled out, until each fits in a write. A row that is
@@ -205,7 +213,10 @@ impl Recorded {
             return;
         };
         let (mut ordinals, mut spelled_out) = (BTreeSet::new(), Vec::new());
-        for (change, read) in part.changes_and_reads() {
+        let mut identities = Vec::new();
+        for ((change, read), identity) in
+            part.changes_and_reads().zip(part.identities.changes.iter())
+        {
             let (table, row) = row_of(tables, audience, change);
             let is_an_insert = matches!(change, RowChange::Insert { .. });
             match self
@@ -213,7 +224,10 @@ impl Recorded {
                 .get(&(Key::primary(table, &row), is_an_insert))
             {
                 Some(&ordinal) => drop(ordinals.insert(ordinal)),
-                None => spelled_out.push((change.clone(), read.clone())),
+                None => {
+                    spelled_out.push((change.clone(), read.clone()));
+                    identities.push(identity.clone());
+                }
             }
         }
         if ordinals.is_empty() && !self.is_legacy {
@@ -227,6 +241,7 @@ impl Recorded {
             }
         }
         (part.changes, part.terms.reads) = spelled_out.into_iter().unzip();
+        part.identities.changes = identities.into_iter().collect();
         part.terms.purpose = WritePurpose::Undo(Undone {
             position,
             named,
@@ -260,13 +275,13 @@ impl<'a> UndoPlanner<'a> {
         Self { tables }
     }
 
-    /// Finds what `write` deleted, in one audience or in all that this device reads. The `undecided` writes are in order.
+    /// Finds what `write` deleted, in one audience or in all that this device reads.
     pub fn start_undeleting(
         &self,
         write: WriteId,
         only: Option<Audience>,
         (user, is_admin): (UserId, bool),
-        undecided: &[ShownWrite],
+        onto: Onto,
     ) -> Result<Undeleting> {
         let unknown = Error::NothingToUndo {
             write,
@@ -274,14 +289,14 @@ impl<'a> UndoPlanner<'a> {
         };
         let (position, mut audiences) =
             deletions::find(self.tables.connection(), write)?.ok_or(unknown)?;
+        let is_forgotten_in_the_store = only.is_none_or(|it| it == Audience::Store)
+            && !audiences.contains(&Audience::Store)
+            && self.tables.has_forgotten(Audience::Store, position)?;
         audiences.retain(|it| only.is_none_or(|only| only == *it));
         let audiences = Vec::from_iter(audiences);
         Ok(Undeleting {
-            passed: passed_keys(self.tables, position, &audiences, undecided)?,
-            forgotten: match only.is_none() && !audiences.contains(&Audience::Store) {
-                true => self.tables.count_forgotten(position)?,
-                false => 0,
-            },
+            others: OtherRows::at(self.tables, (position, &audiences), onto)?,
+            is_forgotten_in_the_store,
             write,
             position,
             audiences,
@@ -319,8 +334,8 @@ impl<'a> UndoPlanner<'a> {
         )?;
         let (rest, is_all) = (missing.rest, first == 0 && missing.rest.is_none());
         let steps = match progress.stage {
-            UndoStage::Rows => self.reinsertion(undo, missing, is_all)?,
-            UndoStage::References => self.relinking(undo, missing)?,
+            UndoStage::Rows => self.reinsertion(missing, is_all)?,
+            UndoStage::References => self.relinking(missing)?,
         };
         progress.next = (!is_all).then_some(rest.unwrap_or(0));
         progress.has_advanced_in_this_pass |= !steps.is_empty();
@@ -334,12 +349,7 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// Unless this `is_all` that is missing, a row waits even for a parent that it could do without.
-    fn reinsertion(
-        &self,
-        undo: &Undeleting,
-        missing: Missing,
-        is_all: bool,
-    ) -> Result<Vec<RestoreStep>> {
+    fn reinsertion(&self, missing: Missing, is_all: bool) -> Result<Vec<RestoreStep>> {
         let catalog = self.tables.catalog();
         let Missing {
             rows,
@@ -357,16 +367,15 @@ impl<'a> UndoPlanner<'a> {
             let own = rows().flat_map(|(table, row)| catalog.referenced_values(table, row));
             let (mut own, mut has_parents) = (BTreeSet::from_iter(own), true);
             for edit in &group {
-                has_parents &= self.has_parents(undo, edit, is_all, |it| {
-                    own.contains(it) || coming.contains(it)
-                })?;
+                has_parents &=
+                    self.has_parents(edit, is_all, |it| own.contains(it) || coming.contains(it))?;
             }
             if has_parents {
                 coming.extend(std::mem::take(&mut own));
                 inserts.extend(group);
             }
         }
-        null_missing_parents(self.tables, &undo.passed, &mut inserts, &mut assumptions)?;
+        null_missing_parents(self.tables, &mut inserts, &mut assumptions)?;
         let (inserts, deferred) = recorded.make_fit(self.tables, inserts)?;
         Ok(steps_to_insert(
             catalog,
@@ -389,7 +398,7 @@ impl<'a> UndoPlanner<'a> {
         match ConflictResolver::new(self.tables).draft_return(
             undo.write,
             Some(audience),
-            Returning::SetAside(&undo.passed),
+            Returning::SetAside(&undo.others),
         ) {
             Ok(draft) => Ok(Some(draft).filter(|it| !it.parts.contains_key(&Audience::Store))),
             Err(Error::Rule(_) | Error::CannotRestore(_)) => Ok(None),
@@ -397,11 +406,11 @@ impl<'a> UndoPlanner<'a> {
         }
     }
 
-    fn relinking(&self, undo: &Undeleting, missing: Missing) -> Result<Vec<RestoreStep>> {
+    fn relinking(&self, missing: Missing) -> Result<Vec<RestoreStep>> {
         let mut updates = Vec::new();
         for edit in missing.references {
-            if self.has_parents(undo, &edit, false, |_| false)? {
-                updates.push((Recorded::room_for(&edit), vec![edit]));
+            if self.has_parents(&edit, false, |_| false)? {
+                updates.push((Recorded::room_for(self.tables.catalog(), &edit), vec![edit]));
             }
         }
         Ok(steps_to_edit(
@@ -439,13 +448,7 @@ impl<'a> UndoPlanner<'a> {
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience, WHOLE)?;
         let in_conflicts = self.count_set_aside(undo, audience)?;
-        // The first audience answers for the store, if that is not among them.
-        let forgotten = undo.forgotten * usize::from(undo.audiences.first() == Some(&audience));
-        Ok(missing.rows.len()
-            + missing.references.len()
-            + missing.out_of_reach
-            + in_conflicts
-            + forgotten)
+        Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
 
     /// How many rows the `draft` of [`Self::draft_return_of_set_aside`] leaves out, because they lack a parent or later writes have
@@ -512,13 +515,14 @@ impl<'a> UndoPlanner<'a> {
             if record.kind == Kind::Update && slice.stage == Some(UndoStage::Rows) {
                 continue;
             }
-            let new = match (&change, &shown) {
-                (_, Some(_)) if undo.passed.contains(&key) => {
+            let meant = record.identity(tables, LATEST, &change)?;
+            let mut new = match (&change, &shown) {
+                (_, Some(_)) if undo.others.has_taken(tables, (audience, &key), &meant)? => {
                     missing.out_of_reach += 1;
                     continue;
                 }
                 (RowChange::Update { values, .. }, Some(old)) => {
-                    Some(record.relinked_as_shown(tables, (table, old), values)?)
+                    record.relinked_as_shown(tables, (table, old), values)?
                 }
                 // The row has been deleted or moved since, and may yet come back without its reference.
                 (RowChange::Update { .. }, None) => {
@@ -526,12 +530,28 @@ impl<'a> UndoPlanner<'a> {
                     continue;
                 }
                 (_, Some(_)) => continue,
-                (_, None) => Some(row),
+                (_, None) => row,
+            };
+            let redirections = undo.others.redirections(tables, (table, &new), &meant)?;
+            missing.recorded.arrivals.present.extend(redirections);
+            let lacks_a_parent = match &shown {
+                Some(old) => {
+                    (undo.others.misled(tables, (table, &new), &meant)?.iter()).any(|&id| {
+                        let mut columns = tables.catalog().reference(id).columns.iter();
+                        columns.any(|&id| old[id] != new[id])
+                    })
+                }
+                None => (undo.others).cut_off(
+                    tables,
+                    (table, &mut new),
+                    &meant,
+                    &mut missing.assumptions,
+                )?,
             };
             let edit = RowEdit {
                 table: table.id,
                 old: shown,
-                new,
+                new: Some(new),
             };
             let format = tables.format_at(LATEST)?;
             let is_unsendable = |row: &Row| !record.is_state && is_too_large(table, row, format);
@@ -539,11 +559,19 @@ impl<'a> UndoPlanner<'a> {
             {
                 continue;
             } else if !undo.may_make(table, &record, &edit)
+                || lacks_a_parent
                 || back_since.contains(&key)
                 || edit.new.iter().any(is_unsendable)
             {
                 missing.out_of_reach += 1;
                 continue;
+            }
+            if edit.old.is_none() {
+                missing
+                    .recorded
+                    .arrivals
+                    .returning
+                    .insert(key.clone(), meant);
             }
             missing.recorded.add(&record, key);
             room = room.saturating_sub(
@@ -571,10 +599,9 @@ impl<'a> UndoPlanner<'a> {
     }
 
     /// Whether each parent that the edit needs is there, or `is_coming`. If it `may_be_nulled`, it can do without
-    /// one that it references with SET NULL. A row that has taken a parent's key is not that parent.
+    /// one that it references with SET NULL.
     fn has_parents(
         &self,
-        undo: &Undeleting,
         edit: &RowEdit,
         may_be_nulled: bool,
         is_coming: impl Fn(&Key) -> bool,
@@ -590,7 +617,7 @@ impl<'a> UndoPlanner<'a> {
                 .and_then(|row| reference.values(row))
                 && let parent = Key::referenced(reference, &values)
                 && !is_coming(&parent)
-                && (undo.passed.contains(&parent) || !self.tables.has_parent(id, &values)?)
+                && !self.tables.has_parent(id, &values)?
             {
                 return Ok(false);
             }

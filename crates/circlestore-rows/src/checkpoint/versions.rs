@@ -10,8 +10,9 @@ use crate::{
     order::SortKey,
     schema::TableId,
     state::{
+        born,
         changes::ChangedColumns,
-        holders::{self, Holder},
+        legacy::holders::{self, Holder},
         restore_marks, retired_keys,
         versions::{Revision, Version, Versioned, Versions},
     },
@@ -47,12 +48,15 @@ pub(super) fn write_changed(
     let after = last.take();
     let tables = changed.range(after.as_ref().map_or(TableId(0), |row| row.table)..);
     for (&table, keys) in tables {
-        let definition = &rows.catalog().schema()[table];
+        // The journal has the keys whose `Born` has changed under a table of their own.
+        let definition = (table != born::TABLE).then(|| &rows.catalog().schema()[table]);
         let start = after
             .as_ref()
             .filter(|row| row.table == table)
             .map(|row| &row.key);
-        if let Some(record) = retired_keys::record_of(definition).filter(|_| start.is_none()) {
+        if let Some(definition) = definition
+            && let Some(record) = retired_keys::record_of(definition).filter(|_| start.is_none())
+        {
             let retired = Versions(rows.connection()).get(&record)?;
             if retired.is_some() || definition.past.dropped.is_some() {
                 push(room, last.insert(record), retired.as_ref());
@@ -61,7 +65,7 @@ pub(super) fn write_changed(
                 return Ok(());
             }
         }
-        if definition.versioned_since.is_none() {
+        if definition.is_some_and(|it| it.versioned_since.is_none()) {
             continue;
         }
         for (key, _) in keys.range((

@@ -14,7 +14,7 @@ use crate::{
         changes::Changes,
         conflicts::{self, Conflict, NewConflicts, Origin},
         deleted_parents::DeletedParents,
-        deletions::{Filing, superseding::cleared_by, vacated::KeyHistory},
+        deletions::{Filing, superseding::cleared_by},
         digest::Digests,
         edit::RowEdit,
         feed::FeedRecorder,
@@ -123,15 +123,6 @@ impl Folding<'_> {
                 return Ok(None);
             }
         }
-        // A key that it passes to another row, or frees from such a row, changes what the later writes do.
-        for (&audience, &part) in &parts {
-            let tables = confirmed.fold.tables;
-            let mut history = KeyHistory::new(tables, audience);
-            history.follow(confirmed.origin, &undo.key_moves(tables, audience, part)?)?;
-            if history.concerns_a_passed_key()? {
-                return Ok(None);
-            }
-        }
         let verdicts = Verdicts::all_applied(parts.keys().copied());
         let mut unseen = parts;
         for mut effect in undo.effects {
@@ -198,8 +189,8 @@ pub(super) struct Confirmed<'a> {
     pub(super) origin: Origin,
     /// It dates the records of deleted rows, for this device alone.
     pub(super) clock: &'a dyn Entropy,
-    digests: &'a mut Digests,
-    changes: &'a mut Changes,
+    pub(super) digests: &'a mut Digests,
+    pub(super) changes: &'a mut Changes,
     feed: &'a mut FeedRecorder,
     /// The tables under the store's present schema, in whose terms the feed is.
     latest: Tables<'a>,
@@ -325,9 +316,7 @@ impl Confirmed<'_> {
         for (position, rows) in &effect.resolved {
             self.note_resolved(audience, *position, rows)?;
         }
-        for revision in &effect.revisions {
-            self.digests.of(audience).follow_version(revision);
-        }
+        self.account_for_revisions(audience, &effect.revisions)?;
         self.record_revised(audience, effect.merged).map(drop)
     }
 
@@ -412,19 +401,22 @@ impl Confirmed<'_> {
         Ok(())
     }
 
-    pub(super) fn record(&mut self, audience: Audience, merged: Merged) -> Result<Merged> {
+    pub(super) fn record(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
         if !merged.conflicts.is_empty() {
             // While the log is read for a second time, an undecided write can be waiting for these.
             self.fold.note_conflicts(audience, self.origin.position);
             self.fold.make_way()?;
         }
         self.revise(audience, &merged.edits)?;
+        let revisions = self.fold.record_borns(audience, &mut merged)?;
+        self.account_for_revisions(audience, &revisions)?;
         self.record_revised(audience, merged)
     }
 
     fn record_revised(&mut self, audience: Audience, mut merged: Merged) -> Result<Merged> {
         let files_more = merged.removed.is_some()
             || !merged.reasserted.is_empty()
+            || !merged.displaced.is_empty()
             || !merged.new_keys.is_empty();
         if merged.edits.is_empty() && merged.conflicts.is_empty() && !files_more {
             return Ok(merged);
@@ -448,13 +440,17 @@ impl Confirmed<'_> {
         }
         self.account_for(audience, &merged.edits)?;
         let conflicts = (std::mem::take(&mut merged.conflicts), parents);
-        conflicts::record(
+        let (first, identities) = conflicts::record(
             connection,
             audience,
             self.origin,
             conflicts,
             self.digests.of(audience),
         )?;
+        if !identities.is_empty() && self.fold.rules()?.rows_have_identities {
+            let at = (self.origin, self.clock.unix_ms());
+            (self.filing(audience)).file_identities(at, first, &identities)?;
+        }
         let leaves_parents = self.leaves_parents(&merged)?;
         let is_a_lost_parent = |edit: &&RowEdit| {
             leaves_parents && edit.new.is_none() && !catalog.referenced_keys(edit.table).is_empty()
@@ -472,6 +468,9 @@ impl Confirmed<'_> {
         )?;
         self.record_removed(audience, &mut merged)?;
         self.file_deletions(audience, &merged)?;
+        if merged.identified.is_some() {
+            return Ok(merged);
+        }
         let mut moves = std::mem::take(&mut merged.moves);
         moves.add(
             self.fold.tables,

@@ -6,7 +6,7 @@
 
 use circlestore_protocol::{Audience, Position};
 
-use super::{Folding, confirmed::Confirmed};
+use super::{Folding, confirmed::Confirmed, rebirths::Rebirths};
 use crate::{
     Error, Result, Value,
     schema::Table,
@@ -64,6 +64,10 @@ impl Confirmed<'_> {
             // The schema rules let nothing object to an erasure.
             super::verdict(tables.write(&edits))?.map_err(|_| Error::Damaged("schema"))?;
             self.account_for(audience, &edits)?;
+            if let Some(mut rebirths) = Rebirths::new(tables, audience, position)? {
+                (edits.iter()).for_each(|it| rebirths.note_erasure(it));
+                self.record_rebirths(rebirths)?;
+            }
             // A column's erasure is no change that a strict write could have minded.
             if table.past.is_dropped_at(position) {
                 self.revise(audience, &edits)?;

@@ -11,15 +11,16 @@ use super::{
     verdict,
 };
 use crate::{
-    OpenedPart, Result, RowChange, WritePurpose,
+    Identity, OpenedPart, Result, RowChange, WritePurpose,
     key::Key,
-    schema::{LATEST, Reference, Roles, Schema, Table, TableId},
+    schema::{LATEST, Reference, Roles, Schema, Table},
     state::{
         conflicts::Origin,
+        deleted_parents::DeletedParent,
         deletions::{
             Deleted, Kind,
+            legacy::vacated::KeyMoves,
             superseding::{Reasserted, cleared_by},
-            vacated::KeyMoves,
         },
         edit::RowEdit,
         reference_history::{HistoryPage, ReferenceHistory},
@@ -41,7 +42,38 @@ impl Folding<'_> {
     }
 }
 
+/// A part that replaces more rows than this, in tables that nothing references, refreshes a list. Those rows are not filed, just as
+/// an update's old values are not. Otherwise each refresh would leave a copy of the list with every reader, for the whole retention.
+const MOST_REPLACED_ROWS_FILED: usize = 1_000;
+
 impl Merged {
+    /// From format 9, that of a row which it deletes, replaces or takes a reference from.
+    pub(super) fn former_identity(&self, table: &Table, row: &Row) -> Option<Identity> {
+        (self
+            .identified
+            .as_ref()?
+            .former
+            .get(&Key::primary(table, row)))
+        .cloned()
+    }
+
+    /// The rows that have made way for others, and are to be filed.
+    fn replaced_rows<'s>(
+        &self,
+        schema: &'s Schema,
+        at: Position,
+    ) -> impl Iterator<Item = (&'s Table, &Row)> {
+        let rows = self
+            .displaced
+            .iter()
+            .map(|(table, row)| (&schema[*table], row));
+        let is_a_leaf = move |(table, _): &(&Table, &Row)| {
+            self.identified.is_some() && !schema.children(table).any(|it| it.1.holds_at(at))
+        };
+        let is_a_refresh = rows.clone().filter(is_a_leaf).count() > MOST_REPLACED_ROWS_FILED;
+        rows.filter(move |it| !(is_a_refresh && is_a_leaf(it)))
+    }
+
     fn has_rekeyed(&self, table: &Table, row: &Row) -> bool {
         !self.new_keys.is_empty() && self.new_keys.contains_key(&Key::primary(table, row))
     }
@@ -77,6 +109,7 @@ impl Merged {
                 let (old, new) = edit.old.as_ref().zip(edit.new.as_ref())?;
                 let table = &schema[edit.table];
                 let cut = Deleted::references(table, at, old, new)?;
+                let cut = cut.named(self.former_identity(table, old));
                 (!self.handed_over.contains(&Key::primary(table, old))).then_some((old, cut))
             })
     }
@@ -159,22 +192,25 @@ impl Confirmed<'_> {
             return Ok(());
         }
         let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
-        let deleted = merged.edits.iter().filter_map(|edit| {
-            let (table, old) = (&schema[edit.table], edit.deleted()?);
-            (!merged.lives_on(table, old)).then(|| (Kind::Delete, Deleted::row(table, at, old)))
-        });
-        let displaced = (merged.displaced.iter())
-            .map(|(table, row)| (Kind::Delete, Deleted::row(&schema[*table], at, row)));
+        let deleted = (merged.edits.iter())
+            .filter_map(|edit| Some((&schema[edit.table], edit.deleted()?)))
+            .filter(|(table, old)| !merged.lives_on(table, old));
+        let deleted = deleted
+            .chain(merged.replaced_rows(schema, at))
+            .map(|(table, row)| {
+                let identity = merged.former_identity(table, row);
+                (Kind::Delete, Deleted::row(table, at, row).named(identity))
+            });
         let deletes_on_disk = merged.removed.is_some()
             && (!self.fold.rules()?.only_deletes_cut_references
                 || (merged.removed_keys.iter()).any(|it| !merged.new_keys.contains_key(it)));
         let cut = merged
             .cut_references(schema, at, deletes_on_disk)
             .map(|(_, it)| (Kind::Update, it));
-        self.file(audience, deleted.chain(displaced).chain(cut))
+        self.file(audience, deleted.chain(cut))
     }
 
-    /// Files the keys that rows have left, and gives holders to those that pass.
+    /// In format 8, files the keys that rows have left, and gives holders to those that pass.
     pub(super) fn follow_keys(&mut self, audience: Audience, moves: KeyMoves) -> Result<()> {
         let (origin, unix_ms) = (self.origin, self.clock.unix_ms());
         self.filing(audience).follow_keys(origin, unix_ms, moves)
@@ -190,7 +226,12 @@ impl Confirmed<'_> {
             ([from], [_, ..]) => self.fold.tables.basis_of(audience, *from)?,
             _ => origin.position.into(),
         };
-        if let Some(missed) = self.fold.first_passed_unseen(audience, part)? {
+        let missed = match self.fold.rules()?.rows_have_identities {
+            // Its conflicts get no identities, and it may have missed any key's passing.
+            true => (part.identities.predates_them).then_some(Position::START),
+            false => self.fold.first_passed_unseen(audience, part)?,
+        };
+        if let Some(missed) = missed {
             basis.keys_before = basis.keys_before.min(missed);
         }
         match basis == origin.position.into() {
@@ -206,27 +247,36 @@ impl Confirmed<'_> {
             return Ok(());
         };
         let (tables, at) = (self.fold.tables, self.origin.position);
-        while let Some((edits, revisions)) = tables.take_slice(&mut removed)? {
-            self.account_for(audience, &edits)?;
-            merged
-                .moves
-                .add_removed(tables, at, &edits, &merged.new_keys)?;
-            let filing = self.filing(audience);
-            (revisions.iter()).for_each(|it| filing.digest.follow_version(it));
+        while let Some(slice) = tables.take_slice(&mut removed)? {
+            self.account_for(audience, &slice.edits)?;
+            if merged.identified.is_none() {
+                (merged.moves).add_removed(tables, at, &slice.edits, &merged.new_keys)?;
+            }
+            self.account_for_revisions(audience, &slice.revisions)?;
             let rows = || {
-                edits
-                    .iter()
-                    .filter_map(|it| Some((it.table, it.deleted()?)))
+                let edits = slice.edits.iter().enumerate();
+                edits.filter_map(|(index, it)| {
+                    Some((
+                        it.table,
+                        it.deleted()?,
+                        slice.identities.get(index).cloned(),
+                    ))
+                })
             };
             if !merged.deaths.is_empty() && self.leaves_parents(merged)? {
                 let parents =
                     rows().filter(|it| !tables.catalog().referenced_keys(it.0).is_empty());
-                let pages = parents.map(|(table, row)| HistoryPage::Remains(table, row.clone()));
+                let pages = parents.map(|(table, row, _)| HistoryPage::Remains(table, row.clone()));
                 ReferenceHistory(tables.connection()).append_all(at, pages)?;
             }
             let schema = tables.catalog().schema();
-            let record = |(table, row)| (Kind::Delete, Deleted::row(&schema[table], at, row));
-            let gone = rows().filter(|(table, row)| !merged.lives_on(&schema[*table], row));
+            let record = |(table, row, it)| {
+                (
+                    Kind::Delete,
+                    Deleted::row(&schema[table], at, row).named(it),
+                )
+            };
+            let gone = rows().filter(|(table, row, _)| !merged.lives_on(&schema[*table], row));
             self.file(audience, gone.map(record))?;
         }
         Ok(())
@@ -242,10 +292,15 @@ impl Confirmed<'_> {
     pub(super) fn file_parents(
         &mut self,
         audience: Audience,
-        parents: Vec<(TableId, Row)>,
+        parents: Vec<DeletedParent>,
     ) -> Result<()> {
         let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
-        let record = |(table, row)| (Kind::Parent, Deleted::row(&schema[table], at, &row));
+        let record = |(table, row, it)| {
+            (
+                Kind::Parent,
+                Deleted::row(&schema[table], at, &row).named(it),
+            )
+        };
         self.file(audience, parents.into_iter().map(record))
     }
 
@@ -260,7 +315,9 @@ impl Confirmed<'_> {
         merged.is_an_edit = *purpose == WritePurpose::Edit;
         let tables = self.fold.tables;
         (merged.new_keys).extend(tables.keys_left_by(audience, self.origin.position, part));
-        merged.moves = KeyMoves::for_part(part);
+        if merged.identified.is_none() {
+            merged.moves = KeyMoves::for_part(part);
+        }
         if !merged.conflicts.is_empty() {
             self.file_basis(audience, part)?;
         }
@@ -319,15 +376,17 @@ impl Confirmed<'_> {
             is_manager: has_rules && fold.manages(audience)?,
         };
         let mut missed = Vec::new();
-        for change in part.changes.iter().filter(is_a_delete) {
+        let changes = part.changes.iter().zip(part.identities.changes.iter());
+        for (change, named) in changes.filter(|it| is_a_delete(&it.0)) {
             if let Ok((table, row)) = verdict(fold.check_shape(audience, change))?
                 && !table.past.is_dropped_at(fold.position)
                 && let key = Key::primary(table, &row)
                 && !found.contains(&key)
                 && !merged.removed_keys.contains(&key)
+                && !(merged.identified.is_some() && merged.handed_over.contains(&key))
             {
                 let deleted = Deleted::missed(table, fold.position, &row, roles);
-                missed.push((Kind::Missed, deleted));
+                missed.push((Kind::Missed, deleted.named(named.born.map(Identity::of))));
             }
         }
         match !missed.is_empty() && self.has_rows_set_aside(audience)? {

@@ -14,15 +14,21 @@ use std::{
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
-use super::{Fold, permission::Source, reach::Reach, shape::malformed};
+use super::{
+    Fold,
+    identities::{Identified, Naming},
+    permission::Source,
+    reach::Reach,
+    shape::malformed,
+};
 use crate::{
-    Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
+    Born, Identity, KeptIdentity, Loss, OpenedPart, Read, Result, RowChange, Value, WritePurpose,
     key::Key,
     schema::{ColumnId, ReferenceId, Table, TableId},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::Conflict,
-        deletions::{superseding::Reasserted, vacated::KeyMoves},
+        deletions::{legacy::vacated::KeyMoves, superseding::Reasserted},
         edit::RowEdit,
         reference_history::Gone,
         removed::Removed,
@@ -42,12 +48,18 @@ pub(super) struct Linked {
     pub(super) values: Vec<Value>,
     pub(super) parent_audience: Audience,
     pub(super) rows: Vec<Key>,
+    /// The parents that those changes name, of the rows that did not have the link before.
+    pub(super) named: BTreeSet<Option<Born>>,
+    /// Whether one of them was named before a migration pointed the reference at another table or key.
+    pub(super) is_retargeted: bool,
 }
 
 /// How many more rows have a referenced value than before.
 #[derive(Default)]
 struct Life {
     gained: i64,
+    /// Whether a row that had it is gone, even if another has it now.
+    has_lost_a_row: bool,
     in_reference_history: bool,
 }
 
@@ -65,6 +77,8 @@ pub(super) struct RowMerge<'a> {
     pub(super) replaced_parents: Option<BTreeSet<Key>>,
     /// The writes that its author had [seen](crate::Additions::seen).
     pub(super) seen: BTreeSet<WriteId>,
+    /// `None` before format 9.
+    pub(super) naming: Option<Naming<'a>>,
     needs_rows: bool,
     keeps_missed_deletes: bool,
     pub(super) reach: &'a Reach,
@@ -127,7 +141,10 @@ pub(super) struct Merged {
     /// The keys that rows have left, each with the one that its row has taken. It is complete only by then.
     #[serde(skip)]
     pub(super) new_keys: BTreeMap<Key, Key>,
-    /// What its rows do to keys, once the log has confirmed it.
+    /// `None` before format 9.
+    #[serde(skip)]
+    pub(super) identified: Option<Identified>,
+    /// In format 8, what its rows do to keys, once the log has confirmed it.
     #[serde(skip)]
     pub(super) moves: KeyMoves,
     /// The deleted parents of the conflicts that it carries over, likewise.
@@ -170,6 +187,7 @@ impl<'a> RowMerge<'a> {
             restated_by: terms.restated_by.iter().copied().collect(),
             replaced_parents: terms.given_back.as_ref().map(|it| it.keys()),
             seen: part.writes_seen(),
+            naming: (fold.rules()?.rows_have_identities).then(|| Naming::new(fold, audience, part)),
             needs_rows: terms.needs_rows,
             keeps_missed_deletes: terms.additions.after_loss.keeps_missed_deletes,
             reach,
@@ -206,7 +224,12 @@ impl<'a> RowMerge<'a> {
         }
     }
 
-    pub(super) fn apply(&mut self, change: &RowChange, source: Source, read: &Read) -> Result<()> {
+    pub(super) fn apply(
+        &mut self,
+        (change, named): (&RowChange, &Identity),
+        source: Source,
+        read: &Read,
+    ) -> Result<()> {
         if let Some(table) = self.fold.rewritten_and_dropped(self.audience, change)? {
             self.note_dropped(table, change, read);
             return Ok(());
@@ -216,17 +239,17 @@ impl<'a> RowMerge<'a> {
             return Ok(());
         }
         let key = Key::primary(table, &row);
-        if self.rows.contains_key(&key) || self.removed.contains(&key) {
+        self.note_named(&key, named);
+        if self.follows_its_delete(change, &key) {
+            return self.replace((table, key), (change, source), row, named);
+        } else if self.rows.contains_key(&key) || self.removed.contains(&key) {
             return Err(malformed(table, "is the second for its row"));
         }
         self.fold.note_row(&key);
         let mut old = self.fold.tables.row(table, &row)?;
         let is_anothers = old.is_some()
             && !matches!(change, RowChange::Insert { .. })
-            && (self
-                .fold
-                .passed_unseen(&self.seen, (self.audience, self.audience), &key)?)
-            .is_some();
+            && self.is_another_row(&key, named)?;
         if is_anothers {
             self.refuse_if_replaced(&key)?;
             old = None;
@@ -239,7 +262,8 @@ impl<'a> RowMerge<'a> {
             {
                 let merged = self.merged_insert(table, old, (&row, values.len()))?;
                 self.permit_upsert(table, old, &merged)?;
-                self.note_links(table, &key, &merged, |_| true)?;
+                self.note_merger((table, &key), &row, named);
+                self.note_links((table, &key), (Some(old), &merged), named, |_| true)?;
                 Some(merged)
             }
             (RowChange::Insert { .. }, Some(_)) => {
@@ -249,7 +273,8 @@ impl<'a> RowMerge<'a> {
             (RowChange::Insert { .. }, None) => {
                 self.fold.clear_dropped(table, &mut row);
                 self.count(table, &row, 1);
-                self.note_links(table, &key, &row, |_| true)?;
+                self.note_arrival((table, &key), &row, named);
+                self.note_links((table, &key), (None, &row), named, |_| true)?;
                 Some(row)
             }
             (RowChange::Update { values, .. }, Some(old)) => {
@@ -260,7 +285,7 @@ impl<'a> RowMerge<'a> {
                 {
                     row[*id] = self.merged_value(table, *id, read, &old[*id], value)?;
                 }
-                self.note_links(table, &key, &row, |column| {
+                self.note_links((table, &key), (Some(old), &row), named, |column| {
                     values.iter().any(|(id, _)| *id == column)
                 })?;
                 Some(row)
@@ -271,12 +296,15 @@ impl<'a> RowMerge<'a> {
             }
             (RowChange::Delete { .. }, None) if !self.keeps_missed_deletes => None,
             (RowChange::Update { .. } | RowChange::Delete { .. }, None) => {
-                self.conflicts.push(Conflict::row_deleted(
-                    self.catalog.schema(),
-                    self.fold.position,
-                    change,
-                    read,
-                ));
+                let (schema, at) = (self.catalog.schema(), self.fold.position);
+                let is_named = self
+                    .naming
+                    .as_ref()
+                    .is_some_and(|it| !it.predates_identities());
+                let identity =
+                    is_named.then(|| KeptIdentity::from(named.clone()).within(schema, table, at));
+                (self.conflicts)
+                    .push(Conflict::row_deleted(schema, at, change, read).meaning(identity));
                 None
             }
             (RowChange::Delete { .. }, Some(row)) if !self.has_room_for(row) => {
@@ -352,6 +380,18 @@ impl<'a> RowMerge<'a> {
     /// Whether the part inserts a row with a referenced value that no row had.
     pub(super) fn gives_birth_to(&self, value: &Key) -> bool {
         self.lives.get(value).is_some_and(|life| life.gained > 0)
+    }
+
+    /// Whether the part deletes a row that had this referenced value.
+    pub(super) fn has_lost(&self, value: &Key) -> bool {
+        self.lives
+            .get(value)
+            .is_some_and(|life| life.has_lost_a_row)
+    }
+
+    /// Whether another row has taken over any such value.
+    pub(super) fn has_passed_a_value_on(&self) -> bool {
+        (self.lives.values()).any(|life| life.has_lost_a_row && life.gained >= 0)
     }
 
     /// The merged rows that have this link.
@@ -463,7 +503,7 @@ impl<'a> RowMerge<'a> {
     }
 
     /// Referenced columns never change, so only inserts and deletes affect which values exist.
-    fn count(&mut self, table: &Table, row: &Row, gained: i64) {
+    pub(super) fn count(&mut self, table: &Table, row: &Row, gained: i64) {
         for key in self.catalog.referenced_keys(table.id) {
             if key.columns.iter().all(|key| !row[key.column].is_null()) {
                 let life = self
@@ -472,17 +512,18 @@ impl<'a> RowMerge<'a> {
                     .or_default();
                 *life = Life {
                     gained: life.gained + gained,
+                    has_lost_a_row: life.has_lost_a_row || gained < 0,
                     in_reference_history: key.in_reference_history,
                 };
             }
         }
     }
 
-    fn note_links(
+    pub(super) fn note_links(
         &mut self,
-        table: &Table,
-        key: &Key,
-        row: &Row,
+        (table, key): (&Table, &Key),
+        (old, row): (Option<&Row>, &Row),
+        named: &Identity,
         written: impl Fn(ColumnId) -> bool,
     ) -> Result<()> {
         for (id, reference) in table.references_with_ids() {
@@ -499,12 +540,16 @@ impl<'a> RowMerge<'a> {
                 values,
                 parent_audience,
                 rows: Vec::new(),
+                named: BTreeSet::new(),
+                is_retargeted: false,
             };
-            self.written_links
-                .entry(link)
-                .or_insert(linked)
-                .rows
-                .push(key.clone());
+            let linked = self.written_links.entry(link).or_insert(linked);
+            linked.rows.push(key.clone());
+            if old.is_none_or(|old| reference.columns.iter().any(|&id| old[id] != row[id])) {
+                let parent = named.parent(table, reference, self.fold.position);
+                linked.named.insert(parent);
+                linked.is_retargeted |= parent.is_some() && !named.knows(reference);
+            }
         }
         Ok(())
     }

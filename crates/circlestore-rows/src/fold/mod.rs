@@ -6,6 +6,7 @@
 //!    `late` refuses it if it has missed a migration that rewrote a table.
 //! 2. `shape` checks that each change is one that an honest writer could have made.
 //! 3. `merge` lays the changes over the stored rows, in memory, by the merge rules of `reads`.
+//!    `identities` keeps each to the row that its author meant, and `replacements` lets one row take another's place.
 //!    `permission` judges each, and each of its delete actions, by its table's write rules.
 //! 4. `references` derives delete actions and checks references on the merged rows.
 //!    `reach` bounds what a write can cost there without applying.
@@ -24,16 +25,18 @@ mod filing;
 mod folding;
 mod footprint;
 mod handovers;
+mod identities;
 mod lagging;
 mod late;
 mod legacy;
 mod merge;
-mod passed_keys;
 mod permission;
 mod reach;
 mod reads;
+mod rebirths;
 mod references;
 mod reparenting;
+mod replacements;
 
 mod restored;
 mod rewriting;
@@ -117,6 +120,7 @@ impl<'a> FoldInput<'a> {
 
     fn writer(&self) -> Writer<'a> {
         Writer {
+            write: self.id,
             user: self.author,
             device: self.device,
             is_admin: self.by_admin,
@@ -247,7 +251,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(OpenedPart::tells_of_a_loss)
                 && !self.rules()?.parts_tell_of_lost_writes
             || part.is_some_and(OpenedPart::has_missed_copies)
-                && !self.rules()?.parts_tell_of_missed_copies;
+                && !self.rules()?.parts_tell_of_missed_copies
+            || part.is_some_and(|it| !it.identities.is_empty())
+                && !self.rules()?.rows_have_identities;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -322,10 +328,7 @@ impl<'a> Fold<'a> {
             }
             let mut merged = merged.map_err(|failure| reach.blame(self, failure))?;
             if !merged.removed_keys.is_empty() {
-                merged.removed = Some(
-                    self.tables
-                        .remove_all(audience, merged.removed_keys.iter())?,
-                );
+                merged.removed = Some(self.remove_all(audience, &merged)?);
             }
             let Err(failure) = verdict(self.tables.write(&merged.edits))? else {
                 return Ok(merged);
@@ -361,29 +364,33 @@ impl<'a> Fold<'a> {
         changes
             .filter_map(|change| self.tables.catalog().schema().table(change.table()))
             .try_for_each(|table| merge.permit_table(table))?;
-        part.changes_and_reads()
-            .try_for_each(|(change, read)| merge.apply(change, Source::Writer, read))?;
+        (part.changes_and_reads().zip(part.identities.changes.iter()))
+            .try_for_each(|((change, read), it)| merge.apply((change, it), Source::Writer, read))?;
         (part.changes.iter().zip(&part.terms.additions.expected))
             .try_for_each(|(change, expected)| merge.check_expected(change, expected))?;
         for (index, change) in (part.changes.len()..).zip(&named) {
-            if let Some((change, source)) = change {
+            if let Some((change, source, identity)) = change {
                 merge.apply(
-                    change,
+                    (change, identity),
                     *source,
                     part.terms.reads.get(index).unwrap_or(&Vec::new()),
                 )?;
             }
         }
-        (undone.into_iter()).try_for_each(|it| merge.apply(&it.change, it.source, &it.read))?;
-        merge.follow_handovers(&part.terms.additions.handovers)?;
+        (undone.into_iter())
+            .try_for_each(|it| merge.apply((&it.change, &it.identity), it.source, &it.read))?;
+        merge.follow_handovers(part)?;
+        merge.follow_new_keys(part)?;
         merge.note_missed_copies(part)?;
         merge.permit_new_parents()?;
         merge.settle_references(store_deaths)?;
+        merge.check_values_taken_over(&part.terms.additions.handovers)?;
         merge.conflicts.extend(self.carried_over(audience, part)?);
         merge.permit_resolving(&part.terms)?;
         let reasserted = merge.reasserted_references(part)?;
         let merged = Merged {
             reasserted,
+            identified: merge.identified()?,
             ..merge.finish()
         };
         merged.edits.iter().try_for_each(|edit| {

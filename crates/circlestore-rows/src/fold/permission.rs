@@ -11,7 +11,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Position, Role, Rosters, StoreFormat, UserId,
+    Audience, CircleId, DeviceId, Position, Role, Rosters, StoreFormat, UserId, WriteId,
 };
 use rusqlite::Connection;
 
@@ -84,6 +84,7 @@ impl RosterView for NoRosters {
 /// Whose write is being folded.
 #[derive(Clone, Copy)]
 pub(super) struct Writer<'a> {
+    pub(super) write: WriteId,
     pub(super) user: UserId,
     pub(super) device: DeviceId,
     pub(super) is_admin: bool,
@@ -93,6 +94,7 @@ pub(super) struct Writer<'a> {
 impl Writer<'_> {
     /// For the steps that no user takes: a circle's following of the store, and migrations.
     pub(super) const NOBODY: Writer<'static> = Writer {
+        write: WriteId([0; 8]),
         user: UserId([0; 8]),
         device: DeviceId([0; 8]),
         is_admin: false,

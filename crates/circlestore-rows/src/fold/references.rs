@@ -115,12 +115,10 @@ impl RowMerge<'_> {
                     }
                     self.note_deaths(table, &row, &mut deaths)?;
                     if removed == Removed::SetAside {
+                        let identity = self.identity_of_merged((table, &child), &row)?;
+                        let conflict = Conflict::parent_deleted(table, self.fold.position, &row);
+                        self.conflicts.push(conflict.meaning(identity));
                         self.set_aside.insert(child);
-                        self.conflicts.push(Conflict::parent_deleted(
-                            table,
-                            self.fold.position,
-                            &row,
-                        ));
                         self.wanted_parents
                             .extend(parent_keys(table, &row, self.fold.position));
                     }
@@ -178,6 +176,13 @@ impl RowMerge<'_> {
                 if linked.parent_audience == self.audience {
                     self.refuse_if_replaced(&link.1)?;
                 }
+                // It may be the same parent under its new key. So the write is kept, where it would only lose the reference.
+                if linked.is_retargeted
+                    && self.catalog.reference(link.0).on_delete == OnDelete::SetNull
+                {
+                    let why = "which cannot be told from another row since a migration";
+                    return Err(self.broken(Loss::ParentMissing, link.0, why));
+                }
                 self.links_to_replaced.insert(link.clone());
             }
             match self.catalog.reference(link.0).on_delete {
@@ -194,8 +199,11 @@ impl RowMerge<'_> {
         Ok(missing)
     }
 
-    /// Whether the part gives some row a parent whose key has [passed](super::passed_keys) to another.
+    /// Whether the part gives some row a parent whose key has passed to another.
     fn leads_to_another_row(&self, link: &ParentKey, linked: &Linked) -> Result<bool> {
+        if let Some(naming) = &self.naming {
+            return self.is_another_parent(naming, link);
+        }
         let columns = &self.catalog.reference(link.0).columns;
         let is_new = (linked.rows.iter()).any(|key| self.rows[key].changes_any(columns));
         Ok(is_new

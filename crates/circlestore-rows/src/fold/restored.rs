@@ -2,11 +2,13 @@
 //! conflicts, which are the same on all, so a restore fits in one write however much it brings back.
 //! It has padding for each of them, so it costs its author about what inserting the rows would.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
 use crate::{
-    Loss, OpenedPart, Restored, Result, RowChange, WritePurpose,
+    Identity, Loss, OpenedPart, Restored, Result, RowChange, WritePurpose,
     state::{conflicts::Conflict, kept::Redoing},
 };
 
@@ -77,7 +79,7 @@ impl Fold<'_> {
         &self,
         audience: Audience,
         part: &OpenedPart,
-    ) -> Result<Vec<Option<(RowChange, Source)>>> {
+    ) -> Result<Vec<Option<(RowChange, Source, Identity)>>> {
         let WritePurpose::Restore(Some(Restored {
             position, named, ..
         })) = &part.terms.purpose
@@ -110,7 +112,15 @@ impl Fold<'_> {
                     true => Source::KeptRow,
                     false => Source::Writer,
                 };
-                changes.push(redo.map(|redo| (redo.change, source)));
+                let identified = |change| -> Result<_> {
+                    let identity = conflict.identity(
+                        self.tables,
+                        (self.position, &change),
+                        &BTreeSet::new(),
+                    )?;
+                    Ok((change, source, identity))
+                };
+                changes.push(redo.map(|it| identified(it.change)).transpose()?);
             }
         }
         Ok(changes)

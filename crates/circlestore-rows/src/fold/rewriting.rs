@@ -17,17 +17,18 @@ use circlestore_protocol::{Audience, CircleId, Position};
 use rusqlite::Connection;
 
 use super::{
-    Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, merge::Merged,
-    row_size::MigrationBound, verdict,
+    Folding, confirmed::Confirmed, erasure::ROWS_IN_A_SLICE, identities::FormerRows, merge::Merged,
+    rebirths::Rebirths, row_size::MigrationBound, verdict,
 };
 use crate::{
-    Error, Loss, Result, Value,
+    Error, Identity, Loss, Result, Value,
     key::Key,
-    schema::{OnDelete, ReferenceId, Rewrite, SideEffectKind, Table, TableId, quote},
+    schema::{OnDelete, Reference, ReferenceId, Rewrite, SideEffectKind, Table, TableId, quote},
     state::{
         catalog::{Catalog, can_cross},
         conflicts::{Conflict, Origin},
-        deletions::vacated::KeyMoves,
+        deleted_parents::DeletedParent,
+        deletions::legacy::vacated::KeyMoves,
         earlier_rows::EarlierRows,
         edit::RowEdit,
         reference_history::{Gone, ReferenceHistory},
@@ -217,8 +218,11 @@ struct Rewriting<'a> {
     /// and the deleted rows.
     taken: BTreeSet<Key>,
     deaths: Vec<Gone>,
-    remains: BTreeMap<Key, (TableId, Row)>,
-    /// The keys of the rows that it deletes and inserts.
+    remains: BTreeMap<Key, DeletedParent>,
+    /// `None` before format 9.
+    rebirths: Option<Rebirths<'a>>,
+    former: FormerRows<'a>,
+    /// In format 8, the keys of the rows that it deletes and inserts.
     moves: KeyMoves,
     /// Those under which it does both.
     replaced: KeyMoves,
@@ -232,6 +236,8 @@ impl<'a> Rewriting<'a> {
             position,
             is_careful: tables.rules_at(position)?.history_follows_migrations,
             lifted: Vec::new(),
+            rebirths: Rebirths::new(tables, audience, position)?,
+            former: FormerRows::new(confirmed.fold, audience),
             confirmed,
             audience,
             conflicts: Vec::new(),
@@ -310,14 +316,23 @@ impl<'a> Rewriting<'a> {
                 (self.confirmed)
                     .revise(self.audience, &[edit(Some(old.clone()), Some(new.clone()))])?;
             }
-            if let Some(new) = new.as_ref().filter(|_| may_replace_rows)
-                && self.is_another_row(table, &old, new)?
-            {
+            let may_be_another = may_replace_rows || may_change_keys && self.rebirths.is_some();
+            let successor = match &new {
+                Some(new) if may_be_another && self.is_another_row(table, &old, new)? => {
+                    Some(new.clone())
+                }
+                _ => None,
+            };
+            if let Some(new) = successor.as_ref().filter(|_| self.rebirths.is_none()) {
                 let replacement = [edit(Some(old.clone()), None), edit(None, Some(new.clone()))];
                 self.replaced
                     .add(tables, position, &replacement, &BTreeMap::new())?;
             }
-            self.note(bounded(edit(Some(old), new))?)
+            self.note(bounded(edit(Some(old), new))?)?;
+            if let Some((rebirths, new)) = self.rebirths.as_mut().zip(successor) {
+                rebirths.note_replacement(table, &new);
+            }
+            Ok(())
         })?;
         earlier.scan_newcomers(tables, |new| match table.audience_of(&new) {
             Some(Audience::Store) => self.note(bounded(edit(None, Some(new)))?),
@@ -414,7 +429,7 @@ impl<'a> Rewriting<'a> {
                 new: Some(new.clone()),
             };
             if let Err(failure) = verdict(self.write(&edit))? {
-                self.keep(table, &new, failure.loss)?;
+                self.keep(table, (&old, &new), failure.loss)?;
                 edit.new = None;
             }
             edit.old = Some(old);
@@ -476,7 +491,7 @@ impl<'a> Rewriting<'a> {
             self.lifted.push((old, new));
             return Ok(());
         }
-        failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;
+        failure.map_or(Ok(()), |loss| self.keep(table, (&old, &new), loss))?;
         self.note(edit(Some(old), None))
     }
 
@@ -511,7 +526,9 @@ impl<'a> Rewriting<'a> {
         }
         let (table, edits) = (self.table(edit.table), std::slice::from_ref(&edit));
         self.confirmed.account_for(self.audience, edits)?;
-        if table.since < self.position {
+        if let Some(rebirths) = &mut self.rebirths {
+            rebirths.note(&edit)?;
+        } else if table.since < self.position {
             (self.moves).add(self.tables, self.position, edits, &BTreeMap::new())?;
         }
         // A conversion is no change that a write could have minded, since late writes are converted too.
@@ -544,9 +561,10 @@ impl<'a> Rewriting<'a> {
                     is_changed: edit.new.is_some(),
                 };
                 self.given_up.insert(value, given_up);
-                let deleted = edit.old.iter().filter(|_| is_history && edit.new.is_none());
-                self.remains
-                    .extend(deleted.map(|row| (Key::primary(table, row), (table.id, row.clone()))));
+                if let Some(row) = edit.deleted().filter(|_| is_history) {
+                    let parent = (table.id, row.clone(), self.identity_of(table, row)?);
+                    self.remains.insert(Key::primary(table, row), parent);
+                }
             }
         }
         Ok(())
@@ -736,7 +754,7 @@ impl<'a> Rewriting<'a> {
     }
 
     fn set_aside(&mut self, table: &Table, row: Row, loss: Loss) -> Result<()> {
-        self.keep(table, &row, loss)?;
+        self.keep(table, (&row, &row), loss)?;
         let edit = RowEdit {
             table: table.id,
             old: Some(row),
@@ -746,10 +764,18 @@ impl<'a> Rewriting<'a> {
         self.note(edit)
     }
 
-    fn keep(&mut self, table: &Table, row: &Row, loss: Loss) -> Result<()> {
+    /// From format 9, what a row was before the migration. A reference that is new has had no parent.
+    fn identity_of(&self, table: &Table, row: &Row) -> Result<Option<Identity>> {
+        let is_old = |it: &Reference| it.since < self.position;
+        let identity = |_| (self.former).identity_of((self.table(table.id), row), is_old);
+        self.rebirths.as_ref().map(identity).transpose()
+    }
+
+    /// Keeps a row as it would have become.
+    fn keep(&mut self, table: &Table, (old, row): (&Row, &Row), loss: Loss) -> Result<()> {
         let schema = &self.tables.catalog().schema();
-        self.conflicts
-            .push(Conflict::set_aside(schema, table, self.position, row, loss));
+        let conflict = Conflict::set_aside(schema, table, self.position, row, loss);
+        (self.conflicts).push(conflict.meaning(self.identity_of(table, old)?));
         match self.conflicts.len() < CONFLICTS_IN_A_SLICE {
             true => Ok(()),
             false => self.store_conflicts(),
@@ -788,9 +814,13 @@ impl<'a> Rewriting<'a> {
             self.confirmed.origin,
             &born,
             &self.deaths,
-            self.remains.into_values(),
+            self.remains.into_values().map(|it| (it.0, it.1)),
         )?;
-        self.confirmed
-            .follow_keys(self.audience, self.moves.of_migration(self.replaced))
+        match self.rebirths {
+            Some(rebirths) => self.confirmed.record_rebirths(rebirths),
+            None => {
+                (self.confirmed).follow_keys(self.audience, self.moves.of_migration(self.replaced))
+            }
+        }
     }
 }

@@ -134,6 +134,7 @@ impl Fold<'_> {
         }
         let (mut trimmed, mut has_one) = (part.clone(), false);
         trimmed.terms.additions = Default::default();
+        trimmed.identities = Default::default();
         let kept = part
             .changes_and_reads()
             .filter(|(it, _)| !is_shapeless(it) || !std::mem::replace(&mut has_one, true));

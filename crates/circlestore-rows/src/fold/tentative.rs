@@ -118,6 +118,12 @@ impl Fold<'_> {
             undo.mark_cleared(self.tables, &part, &effect)?;
             undo.push(effect);
         }
+        // Only the reference history tells a circle which rows its deleted parents were, and a tentative write adds none.
+        let is_in_a_circle =
+            |it: &Effect| it.audience != Audience::Store && !it.merged.edits.is_empty();
+        if !deaths.is_empty() && undo.effects.iter().any(is_in_a_circle) {
+            undo.forgo_confirming_in_place();
+        }
         Ok((Verdicts::all_applied(parts.into_keys()), undo))
     }
 
@@ -128,10 +134,11 @@ impl Fold<'_> {
         part: &OpenedPart,
         store_deaths: &[Gone],
     ) -> Result<Effect> {
-        let (part, merged) = self.apply_as_far_as_it_can(audience, part, store_deaths)?;
-        let revisions = self
+        let (part, mut merged) = self.apply_as_far_as_it_can(audience, part, store_deaths)?;
+        let mut revisions = self
             .tables
             .revise(audience, (self.position, write), &merged.edits)?;
+        revisions.extend(self.record_borns(audience, &mut merged)?);
         let mut effect = Effect::new(self, audience, &part, merged, revisions);
         for position in part.terms.purpose.resolved() {
             let rows = self.tables.take_conflicts(audience, position)?;

@@ -28,7 +28,10 @@ pub(crate) fn is_tied_after(tables: Tables<'_>, circle: CircleId, cut: Position)
     ReferenceHistory(tables.connection()).scan(cut, LATEST, |(position, _), page| match page {
         HistoryPage::Born(keys) => born.extend(keys),
         HistoryPage::Died { .. } => deaths.extend([position]),
-        HistoryPage::Remains(..) | HistoryPage::Told(_) | HistoryPage::Succeeded(_) => {}
+        HistoryPage::Remains(..)
+        | HistoryPage::Reborn(_)
+        | HistoryPage::Told(_)
+        | HistoryPage::Succeeded(_) => {}
     })?;
     // A delete that reaches a circle sets rows aside or nulls references, and either leaves a record.
     let mut records = tables.connection().prepare_cached(&format!(

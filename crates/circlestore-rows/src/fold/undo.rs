@@ -10,13 +10,9 @@ use super::{Fold, FoldInput, merge::Merged};
 use crate::{
     Error, OpenedPart, PartConditions, Result, RowChange, Value, WritePurpose,
     key::Key,
-    schema::LATEST,
     state::{
         conflicts::{self, Conflict},
-        deletions::{
-            superseding::{self, Cleared, Reasserted},
-            vacated::KeyMoves,
-        },
+        deletions::superseding::{self, Cleared, Reasserted},
         edit::RowEdit,
         removed::Removed,
         tables::Tables,
@@ -147,42 +143,47 @@ impl Undo {
         self.effects.iter().flat_map(|it| &it.merged.edits)
     }
 
-    /// What it has done to keys in one audience, where it has this part.
-    pub(crate) fn key_moves(
-        &self,
-        tables: Tables<'_>,
-        audience: Audience,
-        part: Option<&OpenedPart>,
-    ) -> Result<KeyMoves> {
-        let mut moves = part.map_or_else(KeyMoves::default, KeyMoves::for_part);
-        let new_keys = part
-            .map(|it| tables.keys_updated_by(audience, it))
-            .unwrap_or_default();
-        let mut edits = Vec::new();
-        for effect in self.effects.iter().filter(|it| it.audience == audience) {
-            let is_whole = |it: &&RowEdit| it.old.is_some() || !effect.omits_inserts;
-            edits.extend(effect.merged.edits.iter().filter(is_whole).cloned());
-            if !effect.merged.edits.iter().all(|it| is_whole(&it)) {
-                let inserts = part.into_iter().flat_map(inserts);
-                let rows = inserts.filter_map(|it| tables.row_changed_by(audience, LATEST, it));
-                edits.extend(rows.map(|(table, row)| RowEdit {
-                    table: table.id,
-                    old: None,
-                    new: Some(row),
-                }));
-            }
+    /// Has the write folded like any other when the log confirms it.
+    pub(super) fn forgo_confirming_in_place(&mut self) {
+        self.request = NO_REQUEST;
+    }
+
+    /// Its bytes in a device's folder. What format 9 has added follows the rest.
+    pub fn encode(&self) -> Vec<u8> {
+        self.effects
+            .iter()
+            .fold(pack(Vec::new(), self), |bytes, effect| {
+                let it = &effect.merged;
+                let identities = Vec::from_iter(it.conflicts.iter().map(|it| &it.identity));
+                pack(
+                    bytes,
+                    &(&it.identified, &it.displaced, &it.handed_over, identities),
+                )
+            })
+    }
+
+    /// The reverse of [`Self::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self> {
+        let damaged = |_| Error::Damaged("outbox");
+        let (mut undo, mut rest): (Self, _) = postcard::take_from_bytes(bytes).map_err(damaged)?;
+        if rest.is_empty() {
+            return Ok(undo);
         }
-        moves.add(tables, LATEST, &edits, &new_keys)?;
-        let schema = tables.catalog().schema();
-        for mut removed in self.removed.iter().copied() {
-            while let Some((mut edits, _)) = tables.read_slice(&mut removed)? {
-                edits.retain(|it| {
-                    it.row().and_then(|row| schema[it.table].audience_of(row)) == Some(audience)
-                });
-                moves.add_removed(tables, LATEST, &edits, &new_keys)?;
-            }
+        for Effect { merged, .. } in &mut undo.effects {
+            let identities: Vec<_>;
+            (
+                (
+                    merged.identified,
+                    merged.displaced,
+                    merged.handed_over,
+                    identities,
+                ),
+                rest,
+            ) = postcard::take_from_bytes(rest).map_err(damaged)?;
+            (merged.conflicts.iter_mut().zip(identities))
+                .for_each(|(it, identity)| it.identity = identity);
         }
-        Ok(moves)
+        Ok(undo)
     }
 
     pub(super) fn take_off(&self, tables: Tables<'_>) -> Result<()> {
@@ -234,6 +235,7 @@ impl Fold<'_> {
                 &additions.handovers,
                 &additions.carried_over,
                 &additions.missed_copies,
+                &part.identities,
             )
         }
         let parts = write.by_audience().into_iter();

@@ -5,7 +5,7 @@ use circlestore_protocol::Audience;
 
 use super::{Fold, permission::Source};
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
+    Error, Identity, Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
     key::Key,
     schema::LATEST,
     state::deletions::{Kind, Record},
@@ -14,6 +14,7 @@ use crate::{
 /// A change that a part names, and what its author counts as having read of its row.
 pub(super) struct Reversed {
     pub(super) change: RowChange,
+    pub(super) identity: Identity,
     pub(super) source: Source,
     pub(super) read: Read,
 }
@@ -124,6 +125,7 @@ impl Fold<'_> {
             }
         }
         Ok(Some(Reversed {
+            identity: record.identity(self.tables, self.position, &change)?,
             change,
             source,
             read,

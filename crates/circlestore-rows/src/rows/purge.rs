@@ -12,7 +12,7 @@ use crate::{
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 14] = [
+const BY_AUDIENCE: [(&str, &str); 13] = [
     (crate::state::removed::REMOVED, "audience"),
     (deletions::OF_THE_STORE, "audience"),
     (deletions::OF_CIRCLES, "audience"),
@@ -22,7 +22,6 @@ const BY_AUDIENCE: [(&str, &str); 14] = [
     ("circlestore__lost_ends", "audience"),
     ("circlestore__numbers", "audience"),
     ("circlestore__versions", "audience"),
-    ("circlestore__awaited_rows", "audience"),
     ("circlestore__changes", "audience"),
     ("circlestore__recent_changes", "audience"),
     ("circlestore__resolved", "audience"),

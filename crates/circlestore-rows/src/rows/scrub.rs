@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 10] = [
+const OWN: [&str; 9] = [
     crate::state::removed::REMOVED,
     deletions::OF_CIRCLES,
     "circlestore_conflicts",
@@ -25,7 +25,6 @@ const OWN: [&str; 10] = [
     "circlestore__lifted",
     "circlestore__dictionaries",
     "circlestore__versions",
-    "circlestore__awaited_rows",
 ];
 
 /// A migration may rename the table before it is scrubbed.

@@ -11,6 +11,7 @@ use circlestore_protocol::{Audience, Position};
 use rusqlite::{Connection, OptionalExtension};
 
 use super::{
+    born,
     catalog::Catalog,
     edit::RowEdit,
     lost::Losses,
@@ -91,6 +92,27 @@ impl Changes {
         });
         let hashes = keyed.clone().map(|(edit, key)| key_hash(edit.table, &key));
         self.recent.note((audience, position), hashes);
+        let keys = keyed.map(|(edit, key)| (edit.table, key, ChangedColumns::of(edit)));
+        self.journal(connection, (audience, position), keys)
+    }
+
+    /// Notes the keys whose [`Born`](crate::Born) has changed.
+    pub(crate) fn note_borns<'k>(
+        &mut self,
+        connection: &Connection,
+        place: (Audience, Position),
+        keys: impl Iterator<Item = &'k SortKey>,
+    ) -> Result<()> {
+        let keys = keys.map(|it| (born::TABLE, it.clone(), ChangedColumns::WHOLE_ROW));
+        self.journal(connection, place, keys)
+    }
+
+    fn journal(
+        &mut self,
+        connection: &Connection,
+        (audience, position): (Audience, Position),
+        changes: impl Iterator<Item = Change>,
+    ) -> Result<()> {
         let batch = match self.tracked.entry(audience) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(new) => {
@@ -99,13 +121,10 @@ impl Changes {
         };
         let Some(batch) = batch else { return Ok(()) };
         batch.position = position;
-        for (edit, key) in keyed {
+        for (table, key, columns) in changes {
             batch.keys = pack(
                 std::mem::take(&mut batch.keys),
-                &(
-                    ChangedColumns::of(edit).0 << 16 | u64::from(edit.table.0),
-                    key,
-                ),
+                &(columns.0 << 16 | u64::from(table.0), key),
             );
             if batch.keys.len() >= BATCH_BYTES {
                 batch.save(connection, audience)?;

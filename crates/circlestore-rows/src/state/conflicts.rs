@@ -14,7 +14,7 @@ use super::{
     tables::{Tables, read_row},
 };
 use crate::{
-    Error, Loss, OpenedPart, Read, Result, RowChange, Value,
+    Error, KeptIdentity, Loss, OpenedPart, Read, Result, RowChange, Value,
     schema::{Affinity, ColumnId, Schema, Table},
     sum::Number,
     value::Row,
@@ -65,9 +65,18 @@ pub(crate) struct Conflict {
     pub(super) content: String,
     /// In how many audiences the write's conflicts must be restored together.
     pub(super) parts: usize,
+    /// The rows that it means. From format 9 that is [filed beside it](super::deletions).
+    #[serde(skip)]
+    pub(crate) identity: Option<KeptIdentity>,
 }
 
 impl Conflict {
+    /// It, for this row and these parents.
+    pub(crate) fn meaning(self, identity: Option<impl Into<KeptIdentity>>) -> Self {
+        let identity = identity.map(Into::into);
+        Self { identity, ..self }
+    }
+
     /// The length of its content, in bytes.
     pub(crate) fn size(&self) -> usize {
         self.content.len()
@@ -92,6 +101,7 @@ impl Conflict {
                 change: None,
                 content: "{}".to_owned(),
                 parts,
+                identity: None,
             });
         }
         conflicts.iter_mut().for_each(|it| it.parts = parts);
@@ -117,7 +127,17 @@ impl Conflict {
                 ..Self::of_change(schema, position, change, read, loss.name())
             }
         });
-        own.chain(meant).collect()
+        let tables = (part.own_changes().chain(part.meant_changes())).map(|it| it.0.table());
+        let identities = tables
+            .zip(part.identities_as_meant())
+            .map(|(table, identity)| {
+                let table = schema.table(table).filter(|it| it.since <= position)?;
+                Some(identity?.within(schema, table, position))
+            });
+        let conflicts = own.chain(meant).zip(identities);
+        conflicts
+            .map(|(it, identity)| it.meaning(identity))
+            .collect()
     }
 
     /// An update of a row that is gone.
@@ -139,6 +159,7 @@ impl Conflict {
             change: Some("delete".into()),
             content,
             parts: 1,
+            identity: None,
         }
     }
 
@@ -178,6 +199,7 @@ impl Conflict {
             change: Some(change.kind().into()),
             content,
             parts: 1,
+            identity: None,
         }
     }
 }
@@ -342,25 +364,34 @@ impl JsonObject {
 
 /// Stores conflicts that one entry causes in one audience, in an order that no reader's
 /// indexes affect. The first of them keep the lists of deleted `parents` of all, one list each.
+///
+/// Returns the ordinal of the first, and their identities in that order.
 pub(crate) fn record(
     connection: &Connection,
     audience: Audience,
     origin: Origin,
     (mut conflicts, parents): (Vec<Conflict>, Vec<String>),
     digest: &mut Sum,
-) -> Result<()> {
+) -> Result<(u32, Vec<Option<KeptIdentity>>)> {
     conflicts.sort();
     if conflicts.is_empty() {
-        return Ok(());
+        return Ok(Default::default());
     }
     // A migration records its conflicts a slice at a time.
     let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore_conflicts WHERE audience = ? AND position = ?";
     let place = (audience.to_string(), origin.position.0.cast_signed());
-    let first: i64 = connection
+    let first: u32 = connection
         .prepare_cached(next)?
         .query_one(place, |row| row.get(0))?;
-    let mut parents = parents.into_iter();
-    for (ordinal, conflict) in (first..).zip(conflicts) {
+    let (mut parents, mut identities) = (parents.into_iter(), Vec::new());
+    for (ordinal, mut conflict) in (i64::from(first)..).zip(conflicts) {
+        // A lost insert comes back as the row that it would have been, which its author's later writes name.
+        if let Some(it) =
+            (conflict.identity.as_mut()).filter(|_| conflict.change.as_deref() == Some("insert"))
+        {
+            it.identity.born.get_or_insert(origin.write.into());
+        }
+        identities.push(conflict.identity);
         let content = storable(conflict.content)?;
         let parents = parents
             .next()
@@ -380,7 +411,7 @@ pub(crate) fn record(
         ];
         insert(connection, &row, digest)?;
     }
-    Ok(())
+    Ok((first, identities))
 }
 
 /// The content, with NULL for its longest values if SQLite could not store it. Only a row that was grown

@@ -21,10 +21,10 @@ use super::{
     tables::Tables,
 };
 use crate::{
-    Result, Value,
+    Identity, Result, Value,
     key::Key,
     schema::{Schema, Table, TableId},
-    value::Row,
+    value::{Row, pack},
 };
 
 /// The most bytes of parents that one conflict keeps. A checkpoint can carry a record of several
@@ -37,9 +37,12 @@ pub(crate) const UNHASHED_LIST: &str = "[ ";
 /// The place of `parents` in a row of `circlestore_conflicts`.
 const PARENTS: usize = 9;
 
+/// It has an identity from format 9.
+pub(crate) type DeletedParent = (TableId, Row, Option<Identity>);
+
 #[derive(Default)]
 pub(crate) struct DeletedParents {
-    rows: Vec<(TableId, Row)>,
+    rows: Vec<DeletedParent>,
     by_key: BTreeMap<Key, usize>,
     /// Whether they come from records.
     are_no_state: bool,
@@ -55,27 +58,28 @@ impl DeletedParents {
                 // A list has the values of its own position, and a later migration may have converted the record's.
                 if record.deleted(schema).is_some_and(|it| {
                     it.as_of == position && !tables.catalog().referenced_keys(it.table).is_empty()
-                }) && let Some((table, row)) = tables.row_of_record(&record, position)?
+                }) && let Some((table, row, identity)) =
+                    tables.named_row_of_record(&record, position)?
                 {
-                    remains.add(tables, table.id, row);
+                    remains.add(tables, (table.id, row, Some(identity)));
                 }
             }
             return Ok(remains);
         }
         ReferenceHistory(tables.connection()).scan_at(position, |page| {
             if let HistoryPage::Remains(table, row) = page {
-                remains.add(tables, table, row);
+                remains.add(tables, (table, row, None));
             }
         })?;
         Ok(remains)
     }
 
-    pub(crate) fn add(&mut self, tables: Tables<'_>, table: TableId, mut row: Row) {
+    pub(crate) fn add(&mut self, tables: Tables<'_>, (table, mut row, identity): DeletedParent) {
         let defaults = tables.catalog().defaults(table);
         row.extend(defaults.iter().skip(row.len()).cloned());
         let keys = tables.catalog().referenced_values(table, &row);
         self.by_key.extend(keys.map(|key| (key, self.rows.len())));
-        self.rows.push((table, row));
+        self.rows.push((table, row, identity));
     }
 
     /// The rows that have these keys, and their own deleted parents, as JSON lists. Beside them are those
@@ -85,11 +89,11 @@ impl DeletedParents {
         tables: Tables<'_>,
         position: Position,
         mut wanted: Vec<Key>,
-    ) -> (Vec<String>, Vec<(TableId, Row)>) {
+    ) -> (Vec<String>, Vec<DeletedParent>) {
         let mut found = BTreeSet::new();
         while let Some(key) = wanted.pop() {
             if let Some(&index) = self.by_key.get(&key).filter(|&&index| found.insert(index)) {
-                let (table, row) = &self.rows[index];
+                let (table, row, _) = &self.rows[index];
                 wanted.extend(parent_keys(
                     &tables.catalog().schema()[*table],
                     row,
@@ -98,20 +102,24 @@ impl DeletedParents {
             }
         }
         let (mut lists, mut large) = (Vec::<String>::new(), Vec::new());
-        for (table, row) in found.into_iter().map(|index| &self.rows[index]) {
+        for (table, row, identity) in found.into_iter().map(|index| &self.rows[index]) {
             let table = &tables.catalog().schema()[*table];
             let (name, content) = (
                 Json::from(table.name_at(position)),
                 row_content(table, position, row),
             );
-            let parent = format!(r#"{{"table":{name},"content":{content}}}"#);
+            let named = identity.as_ref().map_or(String::new(), |it| {
+                let bytes = Value::from(pack(Vec::new(), it));
+                format!(r#","identity":{}"#, bytes.to_json())
+            });
+            let parent = format!(r#"{{"table":{name},"content":{content}{named}}}"#);
             match lists.last_mut() {
                 Some(list) if list.len() + parent.len() <= LIST_BYTES => {
                     list.extend([",", &parent])
                 }
                 // A checkpoint might not be able to carry a conflict that kept it, and may leave out only what is no state.
                 _ if parent.len() > LIST_BYTES && !self.are_no_state => {
-                    large.push((table.id, row.clone()))
+                    large.push((table.id, row.clone(), identity.clone()))
                 }
                 _ => lists.push(parent),
             }

@@ -4,9 +4,12 @@
 //! conflict and on the schema as it was at the restore's position, never on a later migration that
 //! this reader happens to have.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
-use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
+use circlestore_protocol::{Audience, Position, StoreFormat, UserId, WriteId};
 use serde_json::{Map, Value as Json};
 
 use super::{
@@ -16,7 +19,7 @@ use super::{
     tables::{Tables, read_row},
 };
 use crate::{
-    Error, Loss, Read, Result, RowChange, Value,
+    Error, Identity, KeptIdentity, Loss, Read, Result, RowChange, Value,
     schema::{ColumnId, LATEST, Rewrite, Table},
     sum::Number,
 };
@@ -33,6 +36,15 @@ pub(crate) struct Kept {
     table: Option<String>,
     change: Option<String>,
     content: String,
+    meaning: RowsMeant,
+}
+
+/// What tells which rows a kept change means.
+#[derive(Debug, Clone)]
+pub(crate) enum RowsMeant {
+    Named(KeptIdentity),
+    /// It is from before format 9, and means the rows that had its keys just before this position.
+    KeyedBefore(Position),
 }
 
 /// The content does not fit the schema, or cannot be converted to it. It may come from a dishonest
@@ -88,10 +100,17 @@ impl Tables<'_> {
         let read = |row: &rusqlite::Row<'_>| {
             Kept::of(&read_row(row)?).ok_or(Error::Damaged("record of conflicts"))
         };
-        self.connection()
-            .prepare_cached(select)?
+        let mut select = self.connection().prepare_cached(select)?;
+        let mut kept: Vec<Kept> = select
             .query_and_then(parameters, read)?
-            .collect()
+            .collect::<Result<_>>()?;
+        let mut named = self.identities_of_conflicts((audience, position), ordinals)?;
+        let before = self.basis_of(audience, position)?.keys_before;
+        for it in &mut kept {
+            it.meaning = (named.remove(&it.ordinal))
+                .map_or(RowsMeant::KeyedBefore(before), RowsMeant::Named);
+        }
+        Ok(kept)
     }
 }
 
@@ -113,6 +132,7 @@ impl Kept {
             change: text(7).map(str::to_owned),
             content: text(8)?.to_owned(),
             parts: usize::try_from(number(10)?).unwrap_or(usize::MAX),
+            meaning: RowsMeant::KeyedBefore(Position::START),
         })
     }
 
@@ -122,6 +142,7 @@ impl Kept {
         audience: Audience,
         position: Position,
         (table, change, content): (String, String, String),
+        meaning: RowsMeant,
     ) -> Self {
         Self {
             audience,
@@ -133,7 +154,39 @@ impl Kept {
             table: Some(table),
             change: Some(change),
             content,
+            meaning,
         }
+    }
+
+    /// `None` if it is from before format 9.
+    pub(crate) fn recorded_identity(&self) -> Option<&KeptIdentity> {
+        match &self.meaning {
+            RowsMeant::Named(identity) => Some(identity),
+            RowsMeant::KeyedBefore(_) => None,
+        }
+    }
+
+    /// The row and the parents that the change which [restores](Self::redo) it at `now` means. If it is from before format 9, a
+    /// row also counts that a write which it `builds_on` has inserted.
+    pub(crate) fn identity(
+        &self,
+        tables: Tables<'_>,
+        (now, change): (Position, &RowChange),
+        builds_on: &BTreeSet<WriteId>,
+    ) -> Result<Identity> {
+        let before = match &self.meaning {
+            RowsMeant::Named(kept) => return Ok(kept.identity.clone()),
+            RowsMeant::KeyedBefore(position) => *position,
+        };
+        let identity = tables.identity_before((self.audience, now), change, before, builds_on)?;
+        // The row that had the key then is the one to which a lost insert has lost.
+        Ok(match self.is_an_insert() && !self.is_a_former_row() {
+            true => Identity {
+                parents: identity.parents,
+                ..Identity::default()
+            },
+            false => identity,
+        })
     }
 
     /// Whether it is a row that went with its parent, and not a change that had no effect.
@@ -159,13 +212,15 @@ impl Kept {
 
     /// It as a conflict of a later position. `None` if its content cannot be given that position's names and values.
     pub(crate) fn carried_to(self, tables: Tables<'_>, now: Position) -> Result<Option<Conflict>> {
+        let identity = self.recorded_identity().cloned();
         if self.is_set_aside() {
             let redo = self
                 .redo(tables, Redoing::Folding(now, tables.format_at(now)?))?
                 .ok()
                 .flatten();
             let row = redo.and_then(|it| tables.row_changed_by(self.audience, now, &it.change));
-            return Ok(row.map(|(table, row)| Conflict::parent_deleted(table, now, &row)));
+            return Ok(row
+                .map(|(table, row)| Conflict::parent_deleted(table, now, &row).meaning(identity)));
         }
         let schema = tables.catalog().schema();
         let table = self
@@ -185,6 +240,7 @@ impl Kept {
                 change: self.change.map(Into::into),
                 content: self.content,
                 parts: 1,
+                identity,
             }),
         )
     }

@@ -1,6 +1,7 @@
 //! What a device keeps in SQLite: the schema, the app's rows, conflicts, the reference history and
 //! digests.
 
+pub(crate) mod born;
 pub(crate) mod catalog;
 pub(crate) mod changes;
 pub(crate) mod conflicts;
@@ -14,7 +15,6 @@ pub(crate) mod edit;
 pub(crate) mod feed;
 pub(crate) mod formats;
 
-pub(crate) mod holders;
 pub(crate) mod imposters;
 pub(crate) mod index_edits;
 pub(crate) mod kept;

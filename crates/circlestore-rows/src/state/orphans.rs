@@ -5,7 +5,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value as Json};
 
 use super::{sql, tables::Tables};
-use crate::Result;
+use crate::{Identity, Result, Value};
 
 /// One of the store rows in a conflict's `parents`.
 #[derive(Deserialize)]
@@ -15,6 +15,18 @@ pub(crate) struct Parent {
     /// Whether only [a checkpoint's publisher](super::deleted_parents::mark_unverified_parents) says so.
     #[serde(default)]
     pub(crate) unverified: bool,
+    /// From format 9.
+    #[serde(default)]
+    identity: Json,
+}
+
+impl Parent {
+    pub(crate) fn identity(&self) -> Option<Identity> {
+        match Value::from_json(&self.identity)? {
+            Value::Blob(bytes) => postcard::from_bytes(&bytes).ok(),
+            _ => None,
+        }
+    }
 }
 
 impl Tables<'_> {

@@ -10,16 +10,17 @@ use rusqlite::{Connection, OptionalExtension, Params};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    born::Names,
     catalog::{Catalog, can_cross},
     conflicts::Origin,
-    holders::{Holder, ShortHash},
+    legacy::holders::Holder,
     lost::Losses,
     position_at, sql,
     tables::Tables,
 };
 use crate::{
     Error, Result, Value,
-    key::Key,
+    key::{Key, ShortHash},
     schema::{ReferenceId, TableId},
     value::{Row, pack},
 };
@@ -49,8 +50,10 @@ pub(crate) enum HistoryPage {
     /// What an admin has told of a lost log's deletes. No verdict depends on it. It is here so
     /// that a checkpoint takes no member past it.
     Told(Vec<u8>),
-    /// The holders that these values had before the write.
+    /// In format 8, the holders that these values had before the write.
     Succeeded(Vec<(ShortHash, Holder)>),
+    /// The keys whose [`Names`] the write changes, each with what was [on record](super::born) before.
+    Reborn(Vec<(ShortHash, Option<Names>)>),
 }
 
 impl HistoryPage {
@@ -74,6 +77,7 @@ impl HistoryPage {
                 Self::Died { gone, .. } => {
                     gone.len() <= EVENTS_IN_A_PAGE && gone.iter().all(crosses)
                 }
+                Self::Reborn(keys) => keys.len() <= EVENTS_IN_A_PAGE,
                 Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
                 Self::Succeeded(former) => former.len() <= EVENTS_IN_A_PAGE,
                 Self::Told(_) => true,
@@ -90,7 +94,7 @@ impl HistoryPage {
         match self {
             Self::Born(keys) => keys,
             Self::Died { gone, .. } => gone.iter().map(key).collect(),
-            Self::Remains(..) | Self::Told(_) | Self::Succeeded(_) => Vec::new(),
+            Self::Remains(..) | Self::Told(_) | Self::Succeeded(_) | Self::Reborn(_) => Vec::new(),
         }
     }
 }

@@ -12,7 +12,7 @@ use super::{
     tables::Tables,
     versions::{Revision, Versioned, Versions},
 };
-use crate::{Error, Result, key::Key, value::pack};
+use crate::{Error, Identity, Result, key::Key, value::pack};
 
 pub(crate) const REMOVED: &str = "circlestore__removed";
 const DAMAGED: Error = Error::Damaged("record of its own writes");
@@ -32,8 +32,19 @@ impl PartialEq for Removed {
     }
 }
 
-/// The edits that have removed some of them, and what that did to their versions.
-pub(crate) type Slice = (Vec<RowEdit>, Vec<Revision>);
+/// Some of them.
+#[derive(Default)]
+pub(crate) struct Slice {
+    /// The edits that have removed them.
+    pub(crate) edits: Vec<RowEdit>,
+    /// What that did to their versions, and to the `Born`s of their keys.
+    pub(crate) revisions: Vec<Revision>,
+    /// From format 9, one for each edit.
+    pub(crate) identities: Vec<Identity>,
+}
+
+/// From format 9, a row's identity and the revisions that take its keys from it.
+pub(crate) type Departure = (Identity, Vec<Revision>);
 
 impl Tables<'_> {
     /// Takes the rows with these primary keys out of their tables, which no rule can forbid.
@@ -41,12 +52,13 @@ impl Tables<'_> {
         &self,
         audience: Audience,
         keys: impl Iterator<Item = &'k Key>,
+        departure: impl Fn(&RowEdit) -> Result<Option<Departure>>,
     ) -> Result<Removed> {
         let (connection, versions) = (self.connection(), Versions(self.connection()));
         let next = format!("SELECT coalesce(max(id) + 1, 0) FROM {REMOVED}");
         let first: i64 = connection.query_one(&next, [], |row| row.get(0))?;
         let mut insert = connection.prepare(&format!("INSERT INTO {REMOVED} VALUES (?, ?, ?)"))?;
-        let mut count = 0;
+        let (mut count, mut frees_borns) = (0, false);
         for key in keys {
             let (table, old) = self.row_with(key)?;
             let old = old.ok_or(DAMAGED)?;
@@ -67,21 +79,28 @@ impl Tables<'_> {
                 new: None,
             };
             self.write_one(&edit)?;
-            let body = pack(Vec::new(), &(edit, revision));
+            let departure = departure(&edit)?;
+            frees_borns |= departure.iter().any(|it| !it.1.is_empty());
+            let body = (departure.iter()).fold(pack(Vec::new(), &(edit, revision)), pack);
             insert.execute((first + count, audience.to_string(), body))?;
             count += 1;
+        }
+        // Each row's identity has its parents', so none may go until all are known.
+        let mut unfreed = Removed { first, count };
+        while frees_borns && let Some(slice) = self.read_slice(&mut unfreed)? {
+            (slice.revisions.iter()).try_for_each(|it| versions.set(&it.row, None))?;
         }
         Ok(Removed { first, count })
     }
 
     /// Puts them back as they were.
     pub(crate) fn put_back(&self, mut removed: Removed) -> Result<()> {
-        while let Some((edits, revisions)) = self.take_slice(&mut removed)? {
-            if !edits.iter().all(|edit| self.fits(edit)) {
+        while let Some(slice) = self.take_slice(&mut removed)? {
+            if !slice.edits.iter().all(|edit| self.fits(edit)) {
                 return Err(DAMAGED);
             }
-            self.write_back(&edits)?;
-            for Revision { row, old, .. } in revisions {
+            self.write_back(&slice.edits)?;
+            for Revision { row, old, .. } in slice.revisions {
                 Versions(self.connection()).set(&row, old.as_ref())?;
             }
         }
@@ -97,22 +116,29 @@ impl Tables<'_> {
     }
 
     /// Reads them, and leaves them there.
-    pub(crate) fn read_slice(&self, removed: &mut Removed) -> Result<Option<Slice>> {
+    fn read_slice(&self, removed: &mut Removed) -> Result<Option<Slice>> {
         self.next_slice(removed, &format!("SELECT body FROM {REMOVED} WHERE id = ?"))
     }
 
     fn next_slice(&self, removed: &mut Removed, take: &str) -> Result<Option<Slice>> {
         let mut take = self.connection().prepare_cached(take)?;
-        let ((mut edits, mut revisions), mut bytes) = (Slice::default(), 0);
+        let (mut slice, mut bytes) = (Slice::default(), 0);
         while removed.count > 0 && bytes < BYTES_IN_A_SLICE {
             let body: Vec<u8> = take.query_one([removed.first], |row| row.get(0))?;
-            let (edit, revision): (_, Option<_>) = postcard::from_bytes(&body).or(Err(DAMAGED))?;
-            edits.push(edit);
-            revisions.extend(revision);
+            let ((edit, revision), rest): ((_, Option<_>), _) =
+                postcard::take_from_bytes(&body).or(Err(DAMAGED))?;
+            slice.edits.push(edit);
+            slice.revisions.extend(revision);
+            if !rest.is_empty() {
+                let (identity, revisions): Departure =
+                    postcard::from_bytes(rest).or(Err(DAMAGED))?;
+                slice.identities.push(identity);
+                slice.revisions.extend(revisions);
+            }
             bytes += body.len();
             removed.first += 1;
             removed.count -= 1;
         }
-        Ok((!edits.is_empty()).then_some((edits, revisions)))
+        Ok((!slice.edits.is_empty()).then_some(slice))
     }
 }

@@ -10,13 +10,12 @@
 use circlestore_protocol::{Audience, DeviceId, Position};
 
 use super::{
-    holders::ShortHash,
     tables::Tables,
     versions::{Revision, Version, Versioned, Versions},
 };
 use crate::{
     OpenedPart, Result, RowChange,
-    key::Key,
+    key::{Key, ShortHash},
     order::SortKey,
     schema::{LATEST, TableId},
     value::pack,

@@ -84,13 +84,6 @@ CREATE VIEW IF NOT EXISTS circlestore_deletions AS
   WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long') AND NOT is_undoing;
 -- The rows that a large undecided delete has taken out of their tables. See removed.rs.
 CREATE TABLE IF NOT EXISTS circlestore__removed (id INTEGER PRIMARY KEY, audience TEXT NOT NULL, body BLOB NOT NULL);
--- Hashes of the forgotten rows whose keys conflicts or nulled references name. See awaited.rs.
-CREATE TABLE IF NOT EXISTS circlestore__awaited_rows (
-  audience TEXT NOT NULL,
-  key BLOB NOT NULL,
-  trace BLOB NOT NULL,
-  PRIMARY KEY (audience, key)
-) WITHOUT ROWID;
 -- How long the store's relays keep every write. At most one row.
 CREATE TABLE IF NOT EXISTS circlestore__retention (id INTEGER PRIMARY KEY, seconds INTEGER NOT NULL);
 
@@ -142,7 +135,7 @@ CREATE TABLE IF NOT EXISTS circlestore__numbers (
 ) WITHOUT ROWID;
 
 -- The version of each row of the tables that keep them, under its key in sorting order. Under the empty
--- key, a table without an audience column has its retired key. See also holders.rs.
+-- key, a table without an audience column has its retired key. See also born.rs.
 CREATE TABLE IF NOT EXISTS circlestore__versions (
   audience TEXT NOT NULL,
   table_id INTEGER NOT NULL,

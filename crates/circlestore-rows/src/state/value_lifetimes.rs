@@ -9,7 +9,8 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use circlestore_protocol::Position;
 
 use super::{
-    reference_history::{PageChain, ReferenceHistory},
+    born::{Names, name_in_history},
+    reference_history::{HistoryPage, PageChain, ReferenceHistory},
     tables::Tables,
 };
 use crate::{Result, key::Key};
@@ -88,13 +89,8 @@ impl ValueLifetimes {
         key: &Key,
         after: Position,
     ) -> Result<Option<ValueEvent>> {
-        let hash = short_hash(key);
-        let later = &self.segments[self
-            .segments
-            .partition_point(|segment| segment.last <= after)..];
-        let places = later.iter().flat_map(|segment| segment.places(hash));
         let mut found: Option<ValueEvent> = None;
-        for (position, ordinal) in places.filter(|&(at, _)| at > after) {
+        for (position, ordinal) in self.places(short_hash(key), after) {
             // Of a migration's several events at one position, the last counts.
             if found.is_some_and(|it| it.position < position) {
                 break;
@@ -106,6 +102,31 @@ impl ValueLifetimes {
             }
         }
         Ok(found)
+    }
+
+    /// What was on record as the value's [`Names`] after `after`, if that has changed since.
+    pub(crate) fn before_next_rebirth(
+        &self,
+        tables: Tables<'_>,
+        key: &Key,
+        after: Position,
+    ) -> Result<Option<Option<Names>>> {
+        let name = name_in_history(key);
+        for place in self.places(short_hash(&name.0), after) {
+            if let HistoryPage::Reborn(keys) = ReferenceHistory(tables.connection()).page(place)?
+                && let Some((_, former)) = keys.into_iter().find(|it| it.0 == name)
+            {
+                return Ok(Some(former));
+            }
+        }
+        Ok(None)
+    }
+
+    /// The pages after `after` that may tell of what has this hash, in order.
+    fn places(&self, hash: u32, after: Position) -> impl Iterator<Item = (Position, u32)> {
+        let first = (self.segments).partition_point(|segment| segment.last <= after);
+        let places = (self.segments[first..].iter()).flat_map(move |it| it.places(hash));
+        places.filter(move |&(at, _)| at > after)
     }
 
     /// The position of each value's death after `after`, in order.
@@ -123,6 +144,9 @@ impl ValueLifetimes {
             after,
             through,
             |(position, ordinal), page| {
+                if let HistoryPage::Reborn(keys) = &page {
+                    (keys.iter()).for_each(|it| self.push(short_hash(&it.0.0), position, ordinal));
+                }
                 let died = page.is_deaths();
                 for key in page.into_keys(tables.catalog()) {
                     self.push(short_hash(&key), position, ordinal);
@@ -167,6 +191,6 @@ impl Segment {
     }
 }
 
-fn short_hash(key: &Key) -> u32 {
+fn short_hash(key: &impl std::hash::Hash) -> u32 {
     BuildHasherDefault::<DefaultHasher>::default().hash_one(key) as u32
 }

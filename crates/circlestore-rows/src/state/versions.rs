@@ -9,9 +9,9 @@ use circlestore_protocol::{Audience, Position, WriteId};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::{edit::RowEdit, tables::Tables};
+use super::{born::Names, edit::RowEdit, tables::Tables};
 use crate::{
-    Error, Result, Value,
+    Born, Error, Result, Value,
     order::SortKey,
     schema::{ColumnId, Table, TableId},
     value::{Row, pack},
@@ -55,7 +55,22 @@ impl Version {
         self.inserted_by
     }
 
-    /// The form in which a key's [holder](super::holders) is kept.
+    /// The form in which a key's [`Names`] are kept.
+    pub(super) fn of_names(names: &Names) -> Self {
+        Self {
+            columns: names.merged.iter().map(|it| (0, it.0)).collect(),
+            ..Self::of_retired_key(names.born.0)
+        }
+    }
+
+    pub(super) fn as_names(&self) -> Names {
+        Names {
+            born: Born(self.inserted_by),
+            merged: self.columns.iter().map(|it| Born(it.1)).collect(),
+        }
+    }
+
+    /// The form in which a key's [holder](super::legacy::holders) is kept.
     pub(super) fn of_numbers<const N: usize>(numbers: [i64; N]) -> Self {
         Self {
             columns: numbers.into_iter().enumerate().collect(),

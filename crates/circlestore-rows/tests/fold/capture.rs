@@ -91,10 +91,19 @@ fn a_key_change_that_is_taken_back_does_not_stop_a_delete() {
 }
 
 #[test]
-fn replace_is_an_update_that_deletes_the_children_by_name() {
-    let (mut device, _) = larkspur(&[]);
+fn replace_is_a_delete_and_an_insert_that_deletes_the_children_by_name() {
+    let mut device = Device::new(
+        "CREATE TABLE patient (id PRIMARY KEY, mrn UNIQUE, name);
+         CREATE TABLE visit (id PRIMARY KEY, patient REFERENCES patient ON DELETE CASCADE)",
+        &[],
+    );
+    device
+        .write("INSERT INTO patient VALUES ('p', '1', 'Ada'); INSERT INTO visit VALUES ('v', 'p')");
     let sql = "REPLACE INTO patient (id, mrn, name) VALUES ('p', '1', 'Bo')";
-    assert_eq!(kinds(&device.draft(sql).unwrap()), ["update", "delete"]);
+    assert_eq!(
+        kinds(&device.draft(sql).unwrap()),
+        ["delete", "delete", "insert"]
+    );
     device.write(sql);
     assert_eq!(
         device.read("SELECT name, (SELECT count(*) FROM visit) FROM patient"),
@@ -307,8 +316,8 @@ fn a_draft_survives_the_outbox_and_describes_itself() {
     let (mut device, _) = larkspur(&[A]);
     let draft = device.draft("UPDATE visit SET status = 'done'").unwrap();
     assert_eq!(
-        postcard::from_bytes(&postcard::to_stdvec(&draft).unwrap()),
-        Ok(draft.clone())
+        circlestore_rows::Draft::decode(&draft.encode()).unwrap(),
+        draft
     );
     assert_eq!(
         device.rows.describe(&draft),

@@ -153,7 +153,8 @@ fn a_new_key_is_sent_once_and_an_update_sends_neither_its_random_bytes_nor_other
         series(1000)
     );
     reader.fold(&keeper.write(&format!("INSERT INTO item (id, c) {rows}")));
-    reader.fold(&keeper.write("INSERT INTO task (audience, id, c) SELECT $A, id, c FROM item"));
+    reader
+        .fold(&keeper.write("INSERT INTO task (audience, id, c) SELECT $A, uuid7(), c FROM item"));
     for (audience, table) in [(A.into(), "task"), (STORE, "item")] {
         assert!(bytes_of(&keeper.publish(audience, None)) < 1000 * (8 + 20 + 2));
         let from = keeper.position;
@@ -169,6 +170,9 @@ fn a_new_key_is_sent_once_and_an_update_sends_neither_its_random_bytes_nor_other
 #[test]
 fn blocks_keep_their_form() {
     let mut keeper = Device::new(&schema(""), &[]);
+    // From format 9 a block with the rows' identities comes first.
+    let formats = [(Position::START, circlestore_protocol::StoreFormat::EIGHT)];
+    keeper.rows.set_formats(&formats).unwrap();
     let id = |start: &str| format!("'01900000-{start}-8000-000000000001'");
     let [one, two, three, four] = ["0001-7000", "0002-7000", "0002-7001", "0003-7abc"].map(id);
     keeper.write(&format!(

@@ -65,6 +65,7 @@ fn a_restore_that_has_not_paid_for_the_rows_that_it_names_loses() {
     let paid = device
         .rows
         .resolver()
+        .onto(circlestore_rows::Onto::PresentRows)
         .draft_restoration(delete.id, None)
         .unwrap()
         .parts;

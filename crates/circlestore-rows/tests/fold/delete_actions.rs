@@ -63,14 +63,18 @@ fn an_insiders_delete_shows_its_cascade_at_once_and_is_the_same_write_as_an_outs
 }
 
 #[test]
-fn replacing_a_store_row_leaves_a_circles_rows_and_so_does_deleting_it_first() {
+fn a_store_row_that_circles_can_reference_is_not_replaced_unless_it_stays_as_it_was() {
     let (mut device, _) = larkspur(&[A]);
     device.write("INSERT INTO note (circle, visit, body) VALUES ($A, 'v', 'n')");
     let into = "INTO visit (id, patient, starts_at) VALUES ('v', 'p', '10:00')";
-    device.write(&format!("REPLACE {into}"));
-    assert_eq!(device.read("SELECT body FROM note"), ["n"]);
-    device.write(&format!("DELETE FROM visit; INSERT {into}"));
-    assert_eq!(device.read("SELECT body FROM note"), ["n"]);
+    for sql in [
+        format!("REPLACE {into}"),
+        format!("DELETE FROM visit; INSERT {into}"),
+    ] {
+        assert_eq!(device.refusal(&sql), "CannotReplace");
+        device.write(&sql.replace("10:00", "09:00"));
+        assert_eq!(device.read("SELECT body FROM note"), ["n"]);
+    }
 }
 
 #[test]

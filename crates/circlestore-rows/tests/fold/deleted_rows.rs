@@ -1,7 +1,7 @@
 //! Deleted rows are state: an undo uses them up for every reader, and only the log forgets them.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, UserId};
-use circlestore_rows::{ImportMode, Loss, UndoStage, WritePurpose};
+use circlestore_rows::{ImportMode, Loss, Onto, UndoStage, WritePurpose};
 
 use crate::{
     device::{A, B, BEN, CLEO, Device, Entry, MAY},
@@ -14,8 +14,17 @@ const LISTED: &str =
 
 /// The first write of an undo in an audience.
 pub fn first_write(device: &Device, delete: &Entry, audience: Audience, author: UserId) -> Entry {
+    first_write_onto(device, delete, (audience, author), Onto::SameRows)
+}
+
+fn first_write_onto(
+    device: &Device,
+    delete: &Entry,
+    (audience, author): (Audience, UserId),
+    onto: Onto,
+) -> Entry {
     let planner = device.rows.undo_planner();
-    let undo = (planner.start_undeleting(delete.id, None, (author, false), &[])).unwrap();
+    let undo = (planner.start_undeleting(delete.id, None, (author, false), onto)).unwrap();
     let plan = |stage: UndoStage| {
         planner
             .plan_next(&undo, audience, &mut stage.into())
@@ -67,17 +76,17 @@ fn a_late_undo_loses_whatever_has_happened_since_the_first() {
     let mistakes = [
         ("DELETE FROM chart WHERE id = 'out'", A.into()),
         ("DELETE FROM bed", Audience::Store),
-        ("REPLACE INTO ward (id) VALUES ('w')", Audience::Store),
+        (crate::undeleting::DELETE, Audience::Store),
     ];
     for (sequel, (sql, audience)) in sequels.iter().flat_map(|it| mistakes.map(|of| (it, of))) {
         let [mut member, mut away] = publisher_and_loader();
         let delete = member.write(sql);
         away.fold(&delete);
-        if sql.starts_with("REPLACE") {
-            away.fold(&member.write(crate::undeleting::AS_IT_WAS));
+        if sql.contains("ward") {
+            away.fold(&member.write(crate::undeleting::TYPED_AGAIN));
         }
-        let late = first_write(&away, &delete, audience, CLEO);
-        assert_eq!(member.undo(&delete, BEN).1, 0);
+        let late = first_write_onto(&away, &delete, (audience, CLEO), Onto::PresentRows);
+        assert_eq!(member.undo_onto(&delete, BEN, Onto::PresentRows).1, 0);
         member.write(sql);
         catch_up_by_checkpoints(&mut away, &mut member);
         for device in [&mut member, &mut away] {
@@ -270,7 +279,7 @@ fn an_undo_loses_if_its_reference_is_moved_while_it_is_on_its_way() {
     device.write("INSERT INTO p VALUES ('e'); INSERT INTO r VALUES ('r', 'e', NULL)");
     let delete = device.write("DELETE FROM p");
     device.write("INSERT INTO p VALUES ('e')");
-    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    let undo = first_write_onto(&device, &delete, (Audience::Store, BEN), Onto::PresentRows);
     device.migrate_as_signed(&format!("{COPY_P}; {DROP_P}"));
     assert_eq!(device.loss(&undo), Some(Loss::SchemaChanged));
 }
@@ -320,10 +329,10 @@ fn a_nulled_reference_counts_as_left_while_its_row_is_moved_or_deleted() {
 #[test]
 fn an_undo_leaves_a_reference_that_is_set_while_it_is_on_its_way() {
     let mut device = with_rows();
-    let delete = device.write("DELETE FROM bed; REPLACE INTO ward (id) VALUES ('w')");
-    device.write(crate::undeleting::AS_IT_WAS);
+    let delete = device.write(crate::undeleting::DELETE);
+    device.write(crate::undeleting::TYPED_AGAIN);
     device.write("INSERT INTO bed VALUES (1, '', 'w')");
-    let undo = first_write(&device, &delete, Audience::Store, BEN);
+    let undo = first_write_onto(&device, &delete, (Audience::Store, BEN), Onto::PresentRows);
     device.write("UPDATE trolley SET ward = 'x' WHERE id = 't'");
     assert_eq!(device.loss(&undo), None);
     assert_eq!(
@@ -478,7 +487,12 @@ fn a_forget_reaches_only_what_was_deleted_up_to_its_position_and_no_newcomer_lea
             device.read(LISTED),
             [r#"trolley|delete|{"id":"t","ward":"w"}"#]
         );
-        let undo = (device.rows.undo_planner()).start_undeleting(old.id, None, (BEN, false), &[]);
+        let undo = (device.rows.undo_planner()).start_undeleting(
+            old.id,
+            None,
+            (BEN, false),
+            Default::default(),
+        );
         assert_eq!(undo.unwrap_err().name(), "NothingToUndo");
         assert_eq!(device.loss(&late), Some(Loss::AlreadyResolved));
         assert_eq!(device.undo(&young, BEN), (1, 0));
@@ -580,7 +594,7 @@ fn a_reference_that_was_nulled_before_format_7_is_set_again_only_once() {
     let relinking = |device: &Device| {
         let planner = device.rows.undo_planner();
         let undo = planner
-            .start_undeleting(delete.id, None, (BEN, false), &[])
+            .start_undeleting(delete.id, None, (BEN, false), Default::default())
             .unwrap();
         let steps = planner.plan_next(&undo, Audience::Store, &mut UndoStage::References.into());
         let step = steps.unwrap().unwrap().remove(0);

@@ -230,8 +230,19 @@ impl Device {
         (applied.verdicts, applied.undo)
     }
 
+    /// The entry as a writer of the format at that position would have sent it.
+    pub fn as_logged(&self, entry: &Entry, position: Position) -> Entry {
+        let mut entry = entry.clone();
+        if !self.rows.rules_at(position).unwrap().rows_have_identities {
+            let parts = entry.parts.iter_mut().filter_map(|it| it.1.as_mut());
+            parts.for_each(|part| part.identities = Default::default());
+        }
+        entry
+    }
+
     pub fn fold(&mut self, entry: &Entry) -> Verdicts {
         self.position = self.position.next();
+        let entry = self.as_logged(entry, self.position);
         self.rows
             .fold(self.position, &entry.seen_by(&self.circles))
             .unwrap()
@@ -245,7 +256,7 @@ impl Device {
     pub fn write(&mut self, sql: &str) -> Entry {
         let entry = self.make(sql);
         assert_eq!(self.loss(&entry), None);
-        entry
+        self.as_logged(&entry, self.position)
     }
 
     pub fn migrate(&mut self, ddl: &str) {

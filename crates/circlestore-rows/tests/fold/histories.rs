@@ -89,15 +89,6 @@ pub fn random_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
     }
 }
 
-/// One whose author has seen every key pass that has, and so means whichever rows have its keys.
-fn current_entry(rng: &mut Rng, log: &[Entry]) -> Entry {
-    let mut entry = random_entry(rng, log);
-    for part in entry.parts.iter_mut().flat_map(|it| &mut it.1) {
-        part.terms.additions.seen = log.iter().map(|it| it.id).collect();
-    }
-    entry
-}
-
 fn assert_rows(device: &Device, model: &Model) {
     for audience in device
         .circles
@@ -131,7 +122,7 @@ fn assert_rows(device: &Device, model: &Model) {
 fn try_tentative_writes(rng: &mut Rng, device: &mut Device, model: &Model, log: &[Entry]) {
     let (mut shown, mut undos) = (model.clone(), Vec::new());
     for _ in 0..3 {
-        let (entry, mut next) = (current_entry(rng, log), shown.clone());
+        let (entry, mut next) = (random_entry(rng, log), shown.clone());
         let holds = next.fold(&entry, false).values().all(Vec::is_empty);
         let (verdicts, undo) = device.show(&entry);
         assert_eq!(verdicts.applied(), holds, "{entry:?}");
@@ -172,7 +163,7 @@ fn run_history(seed: u64, seen: &mut BTreeSet<String>) {
         [&[A, B][..], &[], &[B]].map(|circles| Device::new(&schema(TABLES.len()), circles));
     let (mut log, mut verdicts) = (Vec::new(), Vec::new());
     for step in 0..400 {
-        let entry = current_entry(&mut rng, &log);
+        let entry = random_entry(&mut rng, &log);
         let (expected, reached) = (
             model.fold(&entry, entry.parts.len() > 1),
             insider.fold(&entry),
@@ -228,7 +219,7 @@ fn insider_outsider_and_late_joiner_agree_with_the_model() {
     }
     assert_eq!(
         seen.len(),
-        9,
+        10,
         "every kind of conflict but Malformed should occur: {seen:?}"
     );
 }

@@ -18,7 +18,7 @@ const STORE_ROWS: &str =
 const CIRCLE_ROWS: &str = "
     INSERT INTO note VALUES ($A, 1, 'a', 1, 2), ($A, 2, 'b', 2, 1), ($B, 1, 'c', 1, 1);
     INSERT INTO reply VALUES ($A, 1, 1), ($A, 2, 2), ($B, 1, 1)";
-const AGAIN: &str = "DELETE FROM visit WHERE id = 1; INSERT INTO visit VALUES (1, 2)";
+const AGAIN: &str = "DELETE FROM visit WHERE id = 1; INSERT INTO visit VALUES (1, 1)";
 
 /// An outsider, and a member of both circles.
 fn devices(schema: &str) -> [Device; 2] {
@@ -91,7 +91,7 @@ fn a_members_own_changes_to_a_circle_outlast_a_store_row_that_she_deletes_and_pu
         (format!("DELETE FROM note WHERE id = 1; {AGAIN}"), vec!["2|b|1"], 1),
         (format!("{AGAIN}; INSERT INTO note VALUES ($A, 1, 'z', 1, NULL); DELETE FROM note WHERE id = 1"), vec!["2|b|1"], 1),
         (
-            "DELETE FROM patient WHERE id = 1; UPDATE note SET body = 'z'; INSERT INTO patient VALUES (1, 7)".into(),
+            "DELETE FROM patient WHERE id = 1; UPDATE note SET body = 'z'; INSERT INTO patient VALUES (1, 1)".into(),
             vec!["2|z|1"],
             1,
         ),

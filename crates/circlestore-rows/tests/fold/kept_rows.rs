@@ -1,6 +1,7 @@
 //! A migration spoils neither the rows that it does not name, nor those that conflicts keep.
 
 use circlestore_protocol::{Audience, Position, StoreFormat, WriteId};
+use circlestore_rows::Onto;
 use circlestore_rows::{ImportMode, Loss};
 
 use crate::{
@@ -11,7 +12,16 @@ use crate::{
 impl Member {
     /// Restores a write's conflicts, or says by which name that fails.
     fn restore(&mut self, write: WriteId) -> Result<(), &'static str> {
-        let draft = self.device.rows.resolver().draft_restoration(write, None);
+        self.restore_onto(write, Onto::SameRows)
+    }
+
+    fn restore_onto(&mut self, write: WriteId, onto: Onto) -> Result<(), &'static str> {
+        let draft = self
+            .device
+            .rows
+            .resolver()
+            .onto(onto)
+            .draft_restoration(write, None);
         let entry = Entry::new(draft.map_err(|it| it.name())?.parts);
         self.fold(&entry).map_or(Ok(()), |loss| Err(loss.name()))
     }
@@ -79,7 +89,12 @@ fn rows_that_were_set_aside_come_back_once_a_parent_that_cannot_be_converted_is_
             "{migration}"
         );
         member.write("INSERT INTO patient (id, given) VALUES ('p', 'typed in')");
-        assert_eq!(member.restore(delete.id), Ok(()), "{migration}");
+        assert_eq!(member.restore(delete.id), Err("ParentMissing"));
+        assert_eq!(
+            member.restore_onto(delete.id, Onto::PresentRows),
+            Ok(()),
+            "{migration}"
+        );
         let rows = member.device.read("SELECT given, grams FROM patient, med");
         assert_eq!(rows, ["typed in|0.5"]);
         member.assert_a_newcomer_agrees();
@@ -144,6 +159,7 @@ fn a_retried_update_of_a_key_fails_for_a_new_child_that_cannot_follow() {
 fn a_key_update_that_was_queued_in_format_6_applies_or_is_kept_and_not_retried() {
     for (rival, loss) in [(None, None), (Some(RESTOCK), Some(Loss::ChangedSinceRead))] {
         let mut member = Member::new(SUPPLIES);
+        member.device.raise_after_the_next_entry();
         member.write(STOCK);
         let stored = circlestore_protocol::codec::encode(&member.device.draft(RESPELL).unwrap());
         let queued = Entry::new(circlestore_rows::Draft::decode(&stored).unwrap().parts);

@@ -230,6 +230,7 @@ fn a_restore_depends_on_the_undecided_write_that_shows_its_row() {
     let mut restore = device
         .rows
         .resolver()
+        .onto(circlestore_rows::Onto::PresentRows)
         .draft_restoration(delete.id, None)
         .unwrap();
     restore.name_if_relied_on(entry.id, &[A.into()], &shown.footprint);

@@ -158,7 +158,7 @@ fn a_large_undo_is_planned_in_slices_whatever_the_order_of_parents_and_children(
             let delete = device.write(sql);
             let planner = device.rows.undo_planner();
             let undo = planner
-                .start_undeleting(delete.id, None, (BEN, false), &[])
+                .start_undeleting(delete.id, None, (BEN, false), Default::default())
                 .unwrap();
             let first = planner.plan_next(&undo, Audience::Store, &mut UndoStage::Rows.into());
             assert!(first.unwrap().unwrap().len() <= 8, "it holds every row");

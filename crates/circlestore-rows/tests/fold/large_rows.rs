@@ -36,12 +36,13 @@ fn a_spanning_write_that_the_bound_could_stop_in_its_circle_is_guarded_against_e
             "INSERT INTO form (circle, id, patient, f) VALUES ($A, 1, 1, zeroblob({bytes}))"
         );
         for (schema, change) in [(SCHEMA, fill('f', bytes)), (&upsert, insert)] {
-            let (mut device, _) = nearly_full(schema);
+            let (mut device, log) = nearly_full(schema);
             let mut author = Device::new(schema, &[A]);
-            author.write(match change.starts_with("INSERT") {
-                true => "INSERT INTO patient VALUES (1)",
-                false => FIRST_ROWS,
-            });
+            let mut first = log[0].clone();
+            first
+                .parts
+                .truncate(if change.starts_with("INSERT") { 1 } else { 2 });
+            author.fold(&first);
             let draft = author
                 .draft(&format!("INSERT INTO patient VALUES (2); {change}"))
                 .unwrap();
@@ -268,7 +269,7 @@ fn overwriting(column: char, (character, count): (&str, usize), purpose: WritePu
     author.write(FIRST_ROWS);
     let mut entry = author.make(&fill(column, 1));
     let part = entry.parts[0].1.as_mut().unwrap();
-    part.terms.purpose = purpose;
+    (part.terms.purpose, part.identities) = (purpose, Default::default());
     if let RowChange::Update { values, .. } = &mut part.changes[0] {
         values[0].1 = character.repeat(count).into();
     }

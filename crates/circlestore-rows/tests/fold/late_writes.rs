@@ -85,7 +85,8 @@ fn a_late_insert_goes_through_the_copy_that_gave_its_table_another_key() {
 
 #[test]
 fn the_author_of_an_insert_that_has_followed_a_copy_confirms_it_in_the_new_table() {
-    let (mut author, mut reader) = (shifts().device, shifts().device);
+    let [mut author, mut reader] = [(); 2].map(|()| member_of(SHIFTS).device);
+    reader.fold(&author.write("INSERT INTO shift VALUES ('sunday', 'ada', NULL)"));
     let late = author.make("INSERT INTO shift VALUES ('monday', 'bea', NULL)");
     let widen = rebuilt("shift", WIDER_KEY, "day, nurse");
     author.migrate(&widen);
@@ -1267,7 +1268,8 @@ fn a_late_write_fares_the_same_whether_it_meets_migrations_together_or_one_by_on
 #[test]
 fn a_converted_update_keeps_a_reference_whose_parent_was_missing_when_it_was_last_shown() {
     for (afterwards, ward) in [
-        ("INSERT INTO ward VALUES ('w')", "w"),
+        ("undo", "w"),
+        ("INSERT INTO ward VALUES ('w')", "null"),
         ("UPDATE bed SET size = 1", "null"),
     ] {
         let mut member = member_of(
@@ -1276,11 +1278,14 @@ fn a_converted_update_keeps_a_reference_whose_parent_was_missing_when_it_was_las
         );
         member.write("INSERT INTO ward VALUES ('v'), ('w'); INSERT INTO bed VALUES ('b', 2, 'v')");
         let mut late = member.device.make("UPDATE bed SET ward = 'w'");
-        member.write("DELETE FROM ward WHERE id = 'w'");
+        let delete = member.write("DELETE FROM ward WHERE id = 'w'");
         late.shown = member.device.show(&late).1;
         member.device.rows.shown().undo(&late.shown).unwrap();
         member.migrate("UPDATE bed SET size = size * 100");
-        member.write(afterwards);
+        match afterwards {
+            "undo" => drop(member.device.undo(&delete, crate::device::BEN)),
+            sql => drop(member.write(sql)),
+        }
         assert_eq!(member.fold(&late), None);
         assert_eq!(member.device.read("SELECT ward FROM bed"), [ward]);
     }

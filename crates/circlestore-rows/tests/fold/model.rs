@@ -218,6 +218,17 @@ fn fold_part(
     if any(&rows, RESTRICT, true).is_some() {
         return Err(vec![Loss::RowStillReferenced]);
     }
+    // No row takes over a value that a circle's row may reference. Only a ward's claim can pass within one part.
+    let takes_over = |(table, row): &Row| {
+        let is_new = !names(before, (*table, 0, ""), &row[0]);
+        let has_lost_it = |(of, old): &Row| {
+            of == table && same(&old[CLAIM], &row[CLAIM]) && !names(&rows, (*table, 0, ""), &old[0])
+        };
+        TABLES[*table].0 == "ward" && is_new && before.iter().any(has_lost_it)
+    };
+    if rows.iter().any(takes_over) {
+        return Err(vec![Loss::CannotReplace]);
+    }
     let broken = broken_constraints(&rows);
     if broken.is_empty() {
         Ok(rows)

@@ -2,7 +2,7 @@
 
 use circlestore_protocol::{Audience, Position, StoreFormat};
 use circlestore_rows::{
-    Draft, ImportMode, Loss,
+    Draft, ImportMode, Loss, Onto,
     schema::{Difference, Schema},
 };
 use fastrand::Rng;
@@ -75,16 +75,9 @@ fn an_undo_gives_no_child_to_the_row_that_has_its_parents_key() {
 }
 
 #[test]
-fn an_undo_gives_the_children_back_once_their_parent_is_as_it_was_or_if_it_was_only_updated() {
+fn an_undo_gives_the_children_back_if_their_parent_is_the_same_row_or_its_key_is_free() {
     for (writes, child) in [
         (&["REPLACE INTO bed VALUES (1, 'Rosa')"][..], "saline|Rosa"),
-        (
-            &[
-                REPLACE,
-                "DELETE FROM bed; INSERT INTO bed VALUES (1, 'Rosa')",
-            ],
-            "saline|Rosa",
-        ),
         (&[REPLACE, DISCHARGE], "saline|Rosa"),
         (
             &["UPDATE bed SET patient = 'Rose'; DELETE FROM drip"],
@@ -351,7 +344,11 @@ fn a_restore_tells_its_parent_from_another_row_after_the_retention_too() {
         device.write("UPDATE bed SET patient = upper(patient)");
         device.forget_all();
         let restore = device.rows.resolver().draft_restoration(delete.id, None);
-        assert_eq!(restore.is_ok(), is_undone, "{restore:?}");
+        assert!(restore.is_err());
+        assert_eq!(
+            device.read("SELECT 1 FROM chart").len(),
+            usize::from(is_undone)
+        );
     }
 }
 
@@ -413,13 +410,17 @@ fn a_late_write_misses_a_row_that_has_taken_its_key_after_the_retention() {
 }
 
 #[test]
-fn a_forgotten_key_goes_with_its_table_also_on_a_device_that_loads_a_delta() {
-    let (mut device, mut loader) = (ward(), Device::blank(&[]));
+fn in_format_8_a_forgotten_key_goes_with_its_table_also_on_a_device_that_loads_a_delta() {
+    let (mut device, mut loader) = (Device::new(BEDS, &[]), Device::blank(&[]));
+    for it in [&device, &loader] {
+        let formats = [(Position::START, StoreFormat::EIGHT)];
+        it.rows.set_formats(&formats).unwrap();
+    }
     let holders = |it: &Device| -> u32 {
         let count = "SELECT count(*) FROM circlestore__versions WHERE table_id = 65535";
         (it.rows.connection().query_one(count, [], |row| row.get(0))).unwrap()
     };
-    device.write("INSERT INTO drip VALUES (uuid7(), 1)");
+    device.write("INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Omar'); INSERT INTO drip VALUES ('saline', 1), (uuid7(), 1)");
     device.write(DISCHARGE);
     device.forget_all();
     let (full, from) = (device.publish(Audience::Store, None), device.position);
@@ -436,33 +437,41 @@ fn a_forgotten_key_goes_with_its_table_also_on_a_device_that_loads_a_delta() {
 }
 
 #[test]
-fn after_the_retention_an_undo_and_a_restore_reach_only_a_parent_that_is_typed_in_as_it_was() {
-    for (patient, is_hers) in [("Rosa", true), ("Ruth", false)] {
+fn an_undo_and_a_restore_reach_a_parent_that_is_typed_in_again_only_when_told_to() {
+    for (patient, forgets) in [("Rosa", true), ("Ruth", true), ("Rosa", false)] {
         let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
         device.write("INSERT INTO bed VALUES (1, 'Rosa'), (2, 'Rosa'); INSERT INTO chart VALUES ($A, 1, NULL, 1)");
         let late = device.make("INSERT INTO drip VALUES ('insulin', 2)");
         let delete = device.write("DELETE FROM bed");
         assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
-        device.forget_all();
+        if forgets {
+            device.forget_all();
+        }
         device.write(&format!(
             "INSERT INTO bed VALUES (1, '{patient}'), (2, '{patient}')"
         ));
-        assert_eq!(
-            device.undo(&delete, BEN),
-            (is_hers.into(), (!is_hers).into())
-        );
-        let again = device.rows.resolver().draft_restoration(late.id, None);
-        assert_eq!(again.is_ok(), is_hers);
-        if let Ok(again) = again {
-            assert_eq!(device.loss(&Entry::new(again.parts)), None);
-            device.forget_all();
-            let kept = device
+        assert_eq!(device.undo(&delete, BEN).0, 0);
+        assert!(
+            device
                 .rows
-                .connection()
-                .prepare("SELECT 1 FROM circlestore__awaited_rows");
-            assert!(!kept.unwrap().exists([]).unwrap());
-        }
+                .resolver()
+                .draft_restoration(late.id, None)
+                .is_err()
+        );
+
+        assert_eq!(device.undo_onto(&delete, BEN, Onto::PresentRows), (1, 0));
+        restore_onto_the_present_rows(&mut device, &late);
+        assert_eq!(
+            device.read("SELECT near, drip.bed FROM chart, drip"),
+            ["1|2"]
+        );
     }
+}
+
+fn restore_onto_the_present_rows(device: &mut Device, write: &Entry) {
+    let resolver = device.rows.resolver().onto(Onto::PresentRows);
+    let again = Entry::new(resolver.draft_restoration(write.id, None).unwrap().parts);
+    assert_eq!(device.loss(&again), None);
 }
 
 #[test]
@@ -485,14 +494,13 @@ fn a_restore_misses_a_forgotten_rows_successor_also_once_that_has_been_deleted_a
 }
 
 #[test]
-fn the_right_to_update_a_row_is_enough_to_put_another_in_its_place() {
+fn it_takes_the_right_to_delete_a_row_to_put_another_in_its_place() {
     let mut device = Device::new(
         "CREATE TABLE bed ( /* delete: admins */ number INTEGER PRIMARY KEY, patient)",
         &[],
     );
     device.write("INSERT INTO bed VALUES (1, 'Rosa')");
-    device.write(ADMIT);
-    assert_eq!(device.refusal(DISCHARGE), "NotPermitted");
+    assert_eq!(device.refusal(ADMIT), "NotPermitted");
 }
 
 const CODES: &str = "CREATE TABLE bed (id PRIMARY KEY, code TEXT UNIQUE);
@@ -501,11 +509,11 @@ const UPPER: &str = "UPDATE bed SET code = upper(code); UPDATE drip SET bed = up
 
 #[test]
 fn a_restore_gives_no_child_to_a_row_that_has_taken_a_value_which_a_migration_converts() {
-    for (before, after, is_hers) in [
-        ("('Ruth', 'a')", "('Ivy', 'B')", false),
-        ("('Ruth', 'A')", "('Ivy', 'B')", false),
-        ("('Ivy', 'b')", "('Ruth', 'A')", false),
-        ("('Ivy', 'b')", "('Rosa', 'A')", true),
+    for (before, after) in [
+        ("('Ruth', 'a')", "('Ivy', 'B')"),
+        ("('Ruth', 'A')", "('Ivy', 'B')"),
+        ("('Ivy', 'b')", "('Ruth', 'A')"),
+        ("('Ivy', 'b')", "('Rosa', 'A')"),
     ] {
         let mut device = Device::new(CODES, &[]);
         device.write("INSERT INTO bed VALUES ('Zed', 'a')");
@@ -518,7 +526,7 @@ fn a_restore_gives_no_child_to_a_row_that_has_taken_a_value_which_a_migration_co
         device.migrate(UPPER);
         device.write(&format!("INSERT INTO bed VALUES {after}"));
         let again = device.rows.resolver().draft_restoration(late.id, None);
-        assert_eq!(again.is_ok(), is_hers, "{before}, {after}");
+        assert!(again.is_err(), "{before}, {after}");
     }
 }
 
@@ -543,7 +551,7 @@ fn a_late_child_misses_a_row_to_which_a_migration_gives_its_deleted_parents_valu
             let losses = [late, for_ivy].map(|it| device.loss(&device.converted(&it)));
             assert_eq!(
                 losses,
-                [Some(Loss::SchemaChanged), None],
+                [Some(Loss::ParentMissing), None],
                 "{rosas}, {written}, {within}"
             );
         }
@@ -623,7 +631,8 @@ fn a_late_child_misses_a_row_that_has_taken_a_value_which_had_another_name_in_be
                 device.write("INSERT INTO bed VALUES ('a', 'a', 'Zed')");
             }
             let loss = device.loss(&device.converted(&late));
-            assert_eq!(loss.is_some(), is_passed, "{after}");
+            // Another key has identities of its own.
+            assert_eq!(loss.is_some(), is_passed || *after == by_id, "{after}");
         }
     }
 }
@@ -696,9 +705,9 @@ fn the_restore_of_a_write_that_builds_on_another_reaches_no_row_that_a_third_has
     device.fold(&earlier);
     assert_eq!(device.loss(&late), Some(Loss::DependsOnLostWrite));
     let swap = device.write(SWAP);
-    for (builds_on, is_hers) in [([earlier.id], false), ([swap.id], true)] {
+    for builds_on in [[earlier.id], [swap.id]] {
         let resolver = device.rows.resolver().building_on(&builds_on);
-        assert_eq!(resolver.draft_restoration(late.id, None).is_ok(), is_hers);
+        assert!(resolver.draft_restoration(late.id, None).is_err());
     }
 }
 
@@ -731,7 +740,7 @@ const FOR_ROSA: [&str; 4] = [
 ];
 
 #[test]
-fn a_late_write_loses_by_name_to_a_row_that_one_write_has_inserted_in_the_place_of_its_own() {
+fn a_late_write_misses_a_row_that_one_write_has_inserted_in_the_place_of_its_own() {
     const RENUMBER: &str = "INSERT INTO bed VALUES (9, 'Ruth'); DELETE FROM bed WHERE number = 1;
         UPDATE bed SET number = 1 WHERE number = 9";
     let ways = [ADMIT, RENUMBER, "REPLACE INTO bed VALUES (1, 'Ruth')"];
@@ -745,8 +754,10 @@ fn a_late_write_loses_by_name_to_a_row_that_one_write_has_inserted_in_the_place_
         }
         let late = device.make(sql);
         device.write(admit);
-        assert_eq!(device.loss(&late), Some(Loss::ChangedSinceRead), "{sql}");
-        assert_eq!(device.conflicts().len(), 1);
+        let loss = (sql == INSULIN).then_some(Loss::ParentMissing);
+        assert_eq!(device.loss(&late), loss, "{sql}");
+        let is_kept = sql == INSULIN || sql.starts_with("UPDATE");
+        assert_eq!(device.conflicts().len(), usize::from(is_kept), "{sql}");
         if let Ok(again) = device.rows.resolver().draft_restoration(late.id, None) {
             device.fold(&Entry::new(again.parts));
         }
@@ -775,42 +786,169 @@ fn a_row_that_is_inserted_in_anothers_place_gets_nothing_that_was_written_for_th
 }
 
 #[test]
-fn a_row_stays_the_same_if_it_is_saved_by_a_replace_that_takes_no_child_or_unchanged_or_under_its_own_uuid()
- {
+fn a_row_stays_the_same_if_one_write_leaves_it_as_it_was() {
     for save in [
-        "REPLACE INTO bed VALUES (1, 'Rose'); INSERT INTO drip VALUES ('saline', 1)",
+        "REPLACE INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES ('saline', 1)",
         "DELETE FROM bed WHERE number = 1; INSERT INTO bed VALUES (1, 'Rosa')",
-        "SAVEPOINT s; DELETE FROM bed; ROLLBACK TO s; REPLACE INTO bed VALUES (2, 'Ivy'), (1, 'Rosa')",
+        "SAVEPOINT s; DELETE FROM bed; ROLLBACK TO s; UPDATE bed SET patient = 'Rose'",
     ] {
         let mut device = ward();
         let late = device.make("INSERT INTO lamp SELECT patient, number FROM bed");
         device.write(save);
         assert_eq!(device.loss(&late), None, "{save}");
+        assert_eq!(device.read("SELECT count(bed) FROM lamp"), ["2"], "{save}");
     }
-    let mut device = Device::new("CREATE TABLE note (id PRIMARY KEY, title, body)", &[]);
-    device.write("INSERT INTO note VALUES (uuid7(), 'a', 'b')");
-    let id = device.read("SELECT quote(id) FROM note").remove(0);
-    let late = device.make("UPDATE note SET title = 'A'");
-    device.write(&format!(
-        "DELETE FROM note; INSERT INTO note VALUES ({id}, 'a', 'B')"
-    ));
-    assert_eq!(device.loss(&late), None);
-    assert_eq!(device.read("SELECT title, body FROM note"), ["A|B"]);
 }
 
 #[test]
-fn a_circles_late_child_misses_a_store_row_that_one_write_has_inserted_in_its_parents_place() {
+fn an_edit_that_misses_a_row_saved_by_replace_is_restored_only_onto_the_present_row() {
+    for (rule, key) in [("", "1"), ("", "uuid7()"), ("/* merge: upsert */", "1")] {
+        let mut device = Device::new(
+            &format!("CREATE TABLE note (id PRIMARY KEY, title, body {rule})"),
+            &[],
+        );
+        device.write(&format!("INSERT INTO note VALUES ({key}, 'a', 'b')"));
+        let late = device.make("UPDATE note SET title = 'A'");
+        device.write("REPLACE INTO note SELECT id, title, 'B' FROM note");
+        assert_eq!(device.loss(&late), None);
+        if rule.is_empty() {
+            assert_eq!(device.read("SELECT title, body FROM note"), ["a|B"]);
+            let refusal = device.rows.resolver().draft_restoration(late.id, None);
+            assert_eq!(refusal.unwrap_err().name(), "CannotRestore");
+            restore_onto_the_present_rows(&mut device, &late);
+        }
+        assert_eq!(device.read("SELECT title, body FROM note"), ["A|B"]);
+        assert_eq!(device.conflicts(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_late_edit_misses_the_next_row_of_a_uuid_and_the_row_of_a_key_of_another_type() {
+    for (first, second) in [("uuid7()", "?"), ("1", "'1'")] {
+        let mut device = Device::new("CREATE TABLE note (id PRIMARY KEY, body)", &[]);
+        device.write(&format!("INSERT INTO note VALUES ({first}, 'first')"));
+        let id = device.read("SELECT quote(id) FROM note").remove(0);
+        let late = device.make("UPDATE note SET body = 'late'");
+        device.write("DELETE FROM note");
+        device.forget_all();
+        let second = second.replace('?', &id);
+        device.write(&format!(
+            "INSERT OR IGNORE INTO note VALUES ({second}, 'next'), ({id}, 'next')"
+        ));
+        assert_eq!(device.loss(&late), None);
+        assert_eq!(device.read("SELECT DISTINCT body FROM note"), ["next"]);
+        assert_eq!(device.conflicts().len(), 1);
+    }
+}
+
+#[test]
+fn the_edit_of_a_merged_insert_reaches_the_row_that_took_it_and_no_later_one() {
+    let schema = "CREATE TABLE basket (id PRIMARY KEY, holder /* merge: upsert */)";
+    for (is_reused, holder) in [(false, "Ben"), (true, "next")] {
+        let [mut device, mut away] = [(); 2].map(|()| Device::new(schema, &[]));
+        let insert = away.write("INSERT INTO basket VALUES (1, NULL)");
+        let mut edit = away.make("UPDATE basket SET holder = 'Ben'");
+        edit.parts[0].1.as_mut().unwrap().after = vec![insert.id];
+        device.write("INSERT INTO basket VALUES (1, 'Ada')");
+        assert_eq!(device.loss(&insert), None);
+        if is_reused {
+            device.write("DELETE FROM basket");
+            device.write("INSERT INTO basket VALUES (1, 'next')");
+        }
+        let mut loader = Device::blank(&[]);
+        let checkpoint = device.publish(Audience::Store, None);
+        loader.load(&checkpoint, ImportMode::Install).unwrap();
+        loader.position = device.position;
+        for device in [&mut device, &mut loader] {
+            assert_eq!(device.loss(&edit), None);
+            assert_eq!(device.read("SELECT holder FROM basket"), [holder]);
+        }
+        loader.assert_agrees(&device, Audience::Store);
+    }
+}
+
+#[test]
+fn a_restored_replacement_nulls_only_the_references_that_its_row_has_by_then() {
+    let mut device = ward();
+    device.write("INSERT INTO lamp VALUES ('lamp', 1)");
+    let late = device.make(REPLACE);
+    device.write("UPDATE lamp SET bed = 2");
+    assert_eq!(device.loss(&late), Some(Loss::ChangedSinceRead));
+    let again = device.rows.resolver().draft_restoration(late.id, None);
+    assert_eq!(device.loss(&Entry::new(again.unwrap().parts)), None);
+    assert_eq!(device.read(CHILDREN), ["lamp|Omar"]);
+}
+
+#[test]
+fn a_late_child_is_kept_and_not_nulled_if_its_reference_now_leads_to_another_key() {
+    let lamp = |name, key| {
+        format!(
+            "CREATE TABLE {name} (id PRIMARY KEY, bed TEXT REFERENCES bed ({key}) ON DELETE SET NULL);"
+        )
+    };
+    let beds = "CREATE TABLE bed (id TEXT PRIMARY KEY, code TEXT UNIQUE)";
+    let mut device = Device::new(&format!("{beds}; {}", lamp("lamp", "id")), &[]);
+    device.write("INSERT INTO bed VALUES ('a', 'a')");
+    let late = device.make("INSERT INTO lamp VALUES ('lamp', 'a')");
+    device.migrate(&format!(
+        "{} INSERT INTO new SELECT * FROM lamp; DROP TABLE lamp; ALTER TABLE new RENAME TO lamp",
+        lamp("new", "code")
+    ));
+    assert_eq!(
+        device.loss(&device.converted(&late)),
+        Some(Loss::ParentMissing)
+    );
+    let refusal = device.rows.resolver().draft_restoration(late.id, None);
+    assert_eq!(refusal.unwrap_err().name(), "CannotRestore");
+    restore_onto_the_present_rows(&mut device, &late);
+    assert_eq!(device.read("SELECT bed FROM lamp"), ["a"]);
+}
+
+#[test]
+fn a_refresh_is_less_than_twice_a_first_insert_and_leaves_no_records() {
+    let mut device = Device::new("CREATE TABLE price (id INTEGER PRIMARY KEY, cents)", &[]);
+    let fill = |cents| {
+        format!(
+            "WITH n (i) AS (SELECT 1 UNION SELECT i + 1 FROM n LIMIT 2000) INSERT INTO price SELECT i, {cents} FROM n"
+        )
+    };
+    let bytes = |it: Entry| it.parts[0].1.as_ref().unwrap().encode().len();
+    let first = bytes(device.write(&fill(1)));
+    let refresh = bytes(device.write(&format!("DELETE FROM price; {}", fill(2))));
+    assert!(refresh < 2 * first, "{refresh}, {first}");
+    let records = "SELECT count(*) FROM circlestore_deletions";
+    assert_eq!(device.read(records), ["0"]);
+}
+
+#[test]
+fn a_late_child_reaches_a_parent_that_was_deleted_twice_and_restored_after_the_retention() {
     let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
     device.write("INSERT INTO bed VALUES (1, 'Rosa')");
     let late = device.make("INSERT INTO chart VALUES ($A, 1, 1, NULL)");
-    device.write(ADMIT);
+    let delete = device.write(DISCHARGE);
+    device.undo(&delete, BEN);
+    device.write("INSERT INTO chart VALUES ($A, 2, 1, NULL)");
+    let delete = device.write(DISCHARGE);
+    device.forget_all();
+    let again = device.rows.resolver().draft_restoration(delete.id, None);
+    assert_eq!(device.loss(&Entry::new(again.unwrap().parts)), None);
+    assert_eq!(device.loss(&late), None);
+    assert_eq!(device.read("SELECT count(*) FROM chart"), ["2"]);
+}
+
+#[test]
+fn it_takes_two_writes_to_pass_on_a_key_that_circles_can_reference_and_their_late_child_misses_it()
+{
+    let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
+    device.write("INSERT INTO bed VALUES (1, 'Rosa')");
+    let late = device.make("INSERT INTO chart VALUES ($A, 1, 1, NULL)");
+    assert_eq!(device.refusal(ADMIT), "CannotReplace");
+    ADMIT.split(';').for_each(|sql| drop(device.write(sql)));
     assert_eq!(device.loss(&late), Some(Loss::ParentMissing));
     device.write("INSERT INTO chart VALUES ($A, 2, 1, NULL)");
 }
 
-// Known issue passed-3.
 #[test]
-#[should_panic(expected = "it counts as another row")]
 fn a_circles_late_child_reaches_the_second_row_of_a_store_key_once_that_is_back() {
     let mut device = Device::new(&format!("{BEDS}{CHARTS}"), &[A]);
     let admit = |device: &mut Device, patient| {
@@ -820,39 +958,9 @@ fn a_circles_late_child_reaches_the_second_row_of_a_store_key_once_that_is_back(
     device.write(DISCHARGE);
     admit(&mut device, "Rosa");
     let late = device.make("INSERT INTO chart VALUES ($A, 1, 1, NULL)");
-    for patient in ["Zed", "Rosa"] {
-        device.write(DISCHARGE);
-        admit(&mut device, patient);
-    }
-    assert_eq!(device.loss(&late), None, "it counts as another row");
-}
-
-/// Undoes the delete of two beds that the store has forgotten, once the first is typed in again. Returns how many are left.
-fn left_of_a_forgotten_delete(key: &str) -> usize {
-    let schema = "CREATE TABLE bed (id PRIMARY KEY, patient);
-        CREATE TABLE chart (circle TEXT PRIMARY KEY REFERENCES circlestore_circles, near REFERENCES bed ON DELETE SET NULL)";
-    let mut device = Device::new(schema, &[A]);
-    device.write(&format!(
-        "INSERT INTO bed VALUES (1, 'Rosa'), ({key}, 'Omar'); INSERT INTO chart VALUES ($A, 1)"
-    ));
-    let delete = device.write("DELETE FROM bed");
-    device.forget_all();
-    device.write("INSERT INTO bed VALUES (1, 'Rosa')");
-    device.undo(&delete, BEN).1
-}
-
-#[test]
-fn an_undo_counts_the_rows_of_a_store_that_has_forgotten_the_whole_delete() {
-    assert_eq!(left_of_a_forgotten_delete("2"), 1);
-}
-
-// Known issue K28.
-#[test]
-#[should_panic(expected = "it is not counted")]
-fn an_undo_counts_a_forgotten_row_whose_key_is_a_uuid() {
-    assert_eq!(
-        left_of_a_forgotten_delete("uuid7()"),
-        1,
-        "it is not counted"
-    );
+    let delete = device.write(DISCHARGE);
+    admit(&mut device, "Zed");
+    device.write(DISCHARGE);
+    device.undo(&delete, BEN);
+    assert_eq!(device.loss(&late), None);
 }

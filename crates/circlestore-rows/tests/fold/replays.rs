@@ -59,6 +59,7 @@ impl Member {
         }
         for (position, logged) in (1..).map(Position).zip(&self.log) {
             if let Ok(entry) = logged {
+                let entry = newcomer.as_logged(entry, position);
                 let write = entry.seen_by(&[A]);
                 newcomer.rows.fold_lagging(A, position, &write).unwrap();
             }

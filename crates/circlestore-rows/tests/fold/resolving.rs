@@ -259,6 +259,13 @@ fn a_lost_insert_is_not_passed_over_because_its_row_is_there() {
 
 #[test]
 fn an_update_is_restored_onto_a_row_that_spells_its_key_differently() {
+    let onto_the_present_row = |device: &Device, of: &Entry| {
+        let resolver = device
+            .rows
+            .resolver()
+            .onto(circlestore_rows::Onto::PresentRows);
+        Entry::new(resolver.draft_restoration(of.id, None).unwrap().parts)
+    };
     for (definition, was, is) in [
         ("id TEXT COLLATE NOCASE PRIMARY KEY, v", "'k'", "'K'"),
         ("id TEXT COLLATE RTRIM PRIMARY KEY, v", "'k'", "'k  '"),
@@ -284,7 +291,7 @@ fn an_update_is_restored_onto_a_row_that_spells_its_key_differently() {
         device.write(&format!("INSERT INTO t VALUES ({is}, 0)"));
         let key = device.read("SELECT quote(id) FROM t");
         assert_eq!(
-            device.loss(&restoration(&device, &update, None)),
+            device.loss(&onto_the_present_row(&device, &update)),
             None,
             "{definition}"
         );
@@ -294,7 +301,7 @@ fn an_update_is_restored_onto_a_row_that_spells_its_key_differently() {
             "{definition}"
         );
         assert_eq!(
-            device.loss(&restoration(&device, &delete, None)),
+            device.loss(&onto_the_present_row(&device, &delete)),
             None,
             "{definition}"
         );

@@ -633,7 +633,11 @@ fn an_author_an_insider_an_outsider_and_a_loader_retire_the_same_keys() {
         ("", "DELETE FROM supply WHERE id = 2", "6"),
         ("", "DELETE FROM loan; DELETE FROM supply WHERE id = 5", "6"),
         ("", "REPLACE INTO supply VALUES (3, 'gloves', NULL)", "6"),
-        ("", "REPLACE INTO supply VALUES (5, 'gloves', NULL)", "6"),
+        (
+            "",
+            "REPLACE INTO supply VALUES (5, 'gloves', 2), (3, 'soap', NULL)",
+            "6",
+        ),
         (
             "",
             "INSERT INTO supply VALUES (9, 'x', NULL); DELETE FROM supply WHERE id != 1",
@@ -667,10 +671,19 @@ fn an_author_an_insider_an_outsider_and_a_loader_retire_the_same_keys() {
         let entry = author.make(sql);
         if rival.is_empty() {
             let (_, undo) = author.show(&entry);
-            author.position = author.position.next();
-            let write = entry.seen_by(&[A]);
-            let verdicts = author.rows.confirm_in_place(author.position, &write, undo);
-            assert!(verdicts.unwrap().unwrap().applied());
+            let (position, write) = (author.position.next(), entry.seen_by(&[A]));
+            // A delete that reaches a circle is not confirmed in place.
+            match author
+                .rows
+                .confirm_in_place(position, &write, undo.clone())
+                .unwrap()
+            {
+                Some(_) => author.position = position,
+                None => {
+                    author.rows.shown().undo(&undo).unwrap();
+                    assert_eq!(author.loss(&entry), None);
+                }
+            }
         } else {
             let rival = insider.write(rival);
             outsider.fold(&rival);

@@ -1,7 +1,7 @@
 //! Undoing a delete, from the records that the fold files of it.
 
 use circlestore_protocol::{Audience, UserId, limits};
-use circlestore_rows::{Draft, ImportMode, UndoStage};
+use circlestore_rows::{Draft, ImportMode, Onto, UndoStage};
 
 use crate::device::{A, BEN, CLEO, Device, Entry, MAY};
 
@@ -23,10 +23,14 @@ pub const DELETE: &str = "DELETE FROM ward WHERE id = 'w'";
 impl Device {
     /// Folds each write of an undo at once. Returns how many there were, and how many rows are left.
     pub fn undo(&mut self, delete: &Entry, author: UserId) -> (usize, usize) {
-        let undo = self
-            .rows
-            .undo_planner()
-            .start_undeleting(delete.id, None, (author, false), &[]);
+        self.undo_onto(delete, author, Onto::SameRows)
+    }
+
+    pub fn undo_onto(&mut self, delete: &Entry, author: UserId, onto: Onto) -> (usize, usize) {
+        let undo =
+            self.rows
+                .undo_planner()
+                .start_undeleting(delete.id, None, (author, false), onto);
         let (undo, mut writes, mut left) = (undo.unwrap(), 0, 0);
         let mut fold = |device: &mut Self, draft: Draft| {
             let bytes = draft.parts.values().map(|it| it.encode().len());
@@ -104,7 +108,7 @@ fn an_undo_leaves_alone_what_has_been_set_since() {
     let mut device = with_rows();
     let delete = device.write(DELETE);
     device.write("INSERT INTO ward VALUES ('w', 'East', 'code'); UPDATE trolley SET ward = 'x' WHERE id = 'u'");
-    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(device.undo_onto(&delete, BEN, Onto::PresentRows).1, 0);
     assert_eq!(
         device.read("SELECT name FROM trolley JOIN ward ON ward.id = ward ORDER BY trolley.id"),
         ["East", "West"]
@@ -189,7 +193,7 @@ fn each_delete_of_a_row_can_be_undone_once_also_after_an_undo_has_lost() {
     for _ in 0..3 {
         let delete = device.write(DELETE);
         let planner = device.rows.undo_planner();
-        let undo = planner.start_undeleting(delete.id, None, (CLEO, false), &[]);
+        let undo = planner.start_undeleting(delete.id, None, (CLEO, false), Default::default());
         let steps = planner
             .plan_next(&undo.unwrap(), Audience::Store, &mut UndoStage::Rows.into())
             .unwrap();
@@ -317,18 +321,17 @@ fn nothing_is_noted_of_a_move_or_kept_of_a_purged_circle() {
 }
 
 /// Types a ward that has been replaced in again.
-pub const AS_IT_WAS: &str = "DELETE FROM ward WHERE id = 'w'; INSERT INTO ward
-    SELECT 'w', content ->> 'name', content ->> 'secret' FROM circlestore_deletions WHERE table_name = 'ward'";
+pub const TYPED_AGAIN: &str = "INSERT INTO ward VALUES ('w', 'East', 'code')";
 
 #[test]
-fn an_undo_of_a_replace_sets_the_references_that_it_nulled() {
-    let mut device = with_rows();
+fn an_undo_of_a_replace_sets_the_references_that_it_nulled_only_onto_the_present_row() {
+    let mut device = Device::new(SCHEMA.split("CREATE TABLE chart").next().unwrap(), &[]);
+    device.write(ROWS.split("INSERT INTO chart").next().unwrap());
     let replace = device.write("REPLACE INTO ward (id, name) VALUES ('w', 'New')");
     let linked = "SELECT count(ward) FROM trolley";
     assert_eq!(device.undo(&replace, BEN).0, 0);
     assert_eq!(device.read(linked), ["0"]);
-    device.write(AS_IT_WAS);
-    assert_eq!(device.undo(&replace, BEN).1, 0);
+    assert_eq!(device.undo_onto(&replace, BEN, Onto::PresentRows).1, 0);
     assert_eq!(device.read(linked), ["2"]);
 }
 
@@ -384,7 +387,7 @@ fn a_deleted_row_comes_back_if_a_row_that_was_set_aside_with_it_needs_it() {
         "INSERT INTO patient VALUES ('p'); INSERT INTO medication VALUES ($A, 'aspirin', 'p')",
     );
     device.write("DELETE FROM medication");
-    assert_eq!(device.undo(&delete, BEN).1, 0);
+    assert_eq!(device.undo_onto(&delete, BEN, Onto::PresentRows).1, 0);
     assert_eq!(device.read(IN_CARE).len(), 4);
 }
 
@@ -528,11 +531,7 @@ fn a_circles_reference_that_a_delete_in_the_store_nulled_is_remembered_while_it_
         assert_eq!(kept, [r#"{"id":"out","home":"w"}"#]);
     }
     device.write("INSERT INTO ward VALUES ('w', 'East', 'code')");
-    assert_eq!(
-        device.undo(&delete, BEN),
-        (1, 1),
-        "its bed is gone for good"
-    );
+    assert_eq!(device.undo_onto(&delete, BEN, Onto::PresentRows), (1, 0));
     assert_eq!(
         device.read("SELECT home FROM chart ORDER BY id"),
         ["x", "w"]

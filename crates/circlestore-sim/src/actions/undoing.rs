@@ -85,7 +85,7 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
             world
                 .diary
                 .note(|| format!("d{phone} undoes {write}: {undone:?}"));
-            world.diary.count(if undone.left == 0 {
+            world.diary.count(if undone.left == Some(0) {
                 "undo"
             } else {
                 "undo that leaves rows"
@@ -100,7 +100,7 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
             }
             let expected = world.checker.expecting()?;
             let (before, after) = (expected.at(position - 1), expected.at(position));
-            if undone.left == 0 && Rc::ptr_eq(&before.catalog, &catalog) {
+            if undone.left == Some(0) && Rc::ptr_eq(&before.catalog, &catalog) {
                 let shown = catalog.rows_of(world.phones[phone].device())?;
                 // A write that has deleted such a row since keeps it in its own record.
                 let later = select(

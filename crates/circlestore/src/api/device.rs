@@ -21,7 +21,7 @@ use crate::{
     storage::{
         Database, Durability, LockedDatabase, Settings, SharedDatabase, Sql, Storage, busy,
         names::{self, UsedName},
-        staging, traces,
+        rebase, staging, traces,
     },
 };
 
@@ -70,6 +70,7 @@ impl Device {
     pub fn open_in(storage: impl Into<Storage>, entropy: Arc<dyn Entropy>) -> Result<Self> {
         let mut database = Database::open(storage.into(), entropy.clone())?;
         let settings = database.read(|it| it.settings())?.ok_or(Error::NotJoined)?;
+        rebase::give_shown_rows_identities(&mut database, settings.seed.identity().id())?;
         Ok(Self::new(database, &settings, entropy))
     }
 

@@ -4,12 +4,14 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Rejection, WriteId};
-use circlestore_rows::{Draft, Loss, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value};
+use circlestore_rows::{
+    Draft, Loss, Onto, RestoreStep, ResultSet, Rows, Undeleting, UndoStage, Value,
+};
 
 use super::{retrying, transaction};
 use crate::{
     Device, Error, Result,
-    storage::{Database, outbox, rebase::shown_writes, retries},
+    storage::{Database, outbox, retries},
 };
 
 /// What [`Device::undo_delete`] or [`Device::restore_voided_rows`] has done.
@@ -18,8 +20,8 @@ pub struct Undone {
     /// The writes that it has queued, in order. An undo has at least one.
     pub writes: Vec<WriteId>,
     /// How many rows that this device knows of are still gone, or still have a nulled reference. Others
-    /// may be able to bring them back.
-    pub left: usize,
+    /// may be able to bring them back. It is `None` if that is unknown, because the store has forgotten its share of the delete.
+    pub left: Option<usize>,
 }
 
 impl Device {
@@ -38,13 +40,23 @@ impl Device {
     ///
     /// A write that spanned audiences and lost is restored in all of them, or fails with
     /// `CannotRestore`. One that lost as `DependsOnLostWrite` is restored only on the device that made it, after the
-    /// writes that it builds on.
+    /// writes that it builds on. It reaches only the rows that the write was made for, and fails with `CannotRestore` if another row
+    /// has taken one's key.
     pub fn restore_conflicts(&self, write: WriteId, audience: Option<Audience>) -> Result<WriteId> {
+        self.restore_conflicts_with(write, audience, Onto::SameRows)
+    }
+
+    /// As [`Self::restore_conflicts`]. With [`Onto::PresentRows`] it reaches whichever rows have the write's keys now.
+    pub fn restore_conflicts_with(
+        &self,
+        write: WriteId,
+        audience: Option<Audience>,
+        onto: Onto,
+    ) -> Result<WriteId> {
         self.enqueue(|database, _| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             retrying::require_what_it_builds_on(database, write)?;
-            let shown = shown_writes(database)?;
-            let planner = database.rows().restore_planner().over(&shown);
+            let planner = database.rows().restore_planner().onto(onto);
             for parents in planner.plan_parents(write, audience)? {
                 let draft = database.rows().restore_planner().draft_step(parents)?;
                 let id = self.next_id(database);
@@ -53,7 +65,7 @@ impl Device {
             let draft = database
                 .rows()
                 .resolver()
-                .over(&shown_writes(database)?)
+                .onto(onto)
                 .building_on(&retrying::writes_built_on(database, write)?)
                 .draft_restoration(write, audience)?;
             let id = self.next_id(database);
@@ -69,10 +81,20 @@ impl Device {
     /// A write of the undo loses as `AlreadyResolved` if another undo reaches the log first with one of its rows.
     /// Once the store's retention has passed and the rows are forgotten, the call fails with `NothingToUndo`.
     pub fn undo_delete(&self, write: WriteId, audience: Option<Audience>) -> Result<Undone> {
+        self.undo_delete_with(write, audience, Onto::SameRows)
+    }
+
+    /// As [`Self::undo_delete`]. With [`Onto::PresentRows`], a row that has a deleted one's key gets that row's children and references.
+    pub fn undo_delete_with(
+        &self,
+        write: WriteId,
+        audience: Option<Audience>,
+        onto: Onto,
+    ) -> Result<Undone> {
         self.enqueue(|database, id| {
             database.rows().schema().ok_or(Error::NotJoined)?;
             let user = (database.user()?, database.directory().is_admin(database.user()?)?);
-            let undo = database.rows().undo_planner().start_undeleting(write, audience, user, &shown_writes(database)?)?;
+            let undo = database.rows().undo_planner().start_undeleting(write, audience, user, onto)?;
             let mut queue = UndoQueue { device: self, database, first: id, writes: Vec::new(), named: BTreeSet::new(), left_out: 0 };
             let mut left = 0;
             for &audience in undo.audiences() {
@@ -86,11 +108,12 @@ impl Device {
             let why = match (&queue.writes[..], left) {
                 ([], 0) => "all that this device knows of is back already",
                 ([], _) => {
-                    "what is still gone needs rows that are not back, is not this user's to write, or does not fit \
+                    "what is still gone needs rows that are not back or whose keys other rows have taken, is not this user's to write, or does not fit \
                      the schema; undo it in the store first, or on a device of its deleter, of the rows' author or \
                      of an admin, or undo a later delete of those rows"
                 }
                 (writes, _) => {
+                    let left = (!undo.is_forgotten_in_the_store()).then_some(left);
                     let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
                     self.note_in_receipt(|| serde_json::json!({ "writes": ids(), "left": left }).to_string());
                     return Ok(Undone { writes: queue.writes, left });

@@ -3,14 +3,14 @@
 use circlestore_protocol::{DeviceId, Position, Rosters, WriteId};
 use circlestore_rows::{
     Error::{CannotRestore, CannotRetry},
-    Loss, Retrier, RetryTerms,
+    Loss, MadeFor, Retrier, RetryTerms,
 };
 
 use super::{status::outbox_item_in, transaction};
 use crate::{
     Device, Error, ItemState, OutboxItem, Result,
     storage::{
-        Database, Sql, later_writes, rebase,
+        Database, Sql, later_writes,
         retries::{self, RejectedWrite},
     },
 };
@@ -47,20 +47,17 @@ impl Device {
             }
 
             terms.follow_retries(|id| retries::latest_retry(database, id))?;
-            let (shown, earlier) = (
-                rebase::shown_writes(database)?,
-                writes_built_on(database, rejected)?,
-            );
-            let made_on = (record.made_at > Position::START).then_some((
-                record.made_at,
-                &shown[..],
-                &earlier[..],
-            ));
+            let identities = retries::identities(database, rejected)?;
+            let made_for = MadeFor {
+                identities: identities.as_deref(),
+                position: record.made_at,
+                builds_on: &writes_built_on(database, rejected)?,
+            };
             let later = later_writes::changed_after(database, rejected)?;
             let draft = database
                 .rows()
                 .retrier()
-                .draft(&item.content, &terms, &later, made_on)?;
+                .draft(&item.content, &terms, &later, made_for)?;
             transaction::queue_draft(database, self.id(), id, draft)?;
             retries::replace(database, rejected, id).map(|()| id)
         })

@@ -52,7 +52,10 @@ impl Device {
             let left = lost_changes::listed(database, audience)?.len();
             let ids = || Vec::from_iter(writes.iter().map(ToString::to_string));
             self.note_in_receipt(|| json!({ "writes": ids(), "left": left }).to_string());
-            Ok(Undone { writes, left })
+            Ok(Undone {
+                writes,
+                left: Some(left),
+            })
         })
     }
 

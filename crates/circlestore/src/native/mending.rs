@@ -71,6 +71,8 @@ fn prepare_to_empty(database: &Database, table: &str) -> Result<()> {
     let is_synced = !["circlestore_", "sqlite_", "local__", "search__"]
         .iter()
         .any(|it| table.starts_with(it));
+    // A reload replaces the rows' versions and identities with them.
+    let is_synced = is_synced || table == "circlestore__versions";
     let check = "SELECT 1 FROM pragma_quick_check(?) WHERE quick_check GLOB '[*][*][*]*'";
     if !is_synced || !database.select(check, [table], |_| Ok(()))?.is_empty() {
         return Err(

@@ -45,14 +45,17 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
     let (name, at) = (audience.to_string(), position.0.cast_signed());
     let first_id = lost_changes::next_id(database)?;
     let insert =
-        "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content)
-                  VALUES (?, ?, FALSE, ?, ?)";
+        "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, identity)
+                  VALUES (?, ?, FALSE, ?, ?, ?)";
     let mut insert = database.connection().prepare_cached(insert)?;
-    let copy =
-        |table: &str, content: &str| Ok(insert.execute((&name, at, table, content)).map(drop)?);
+    let copy = |table: &str, content: &str, identity| {
+        Ok(insert
+            .execute((&name, at, table, content, identity))
+            .map(drop)?)
+    };
     match LostMigrations::find(database)? {
         Some(lost) => lost.copy(database, audience, position)?,
-        None => (database.rows().loose_rows()).copy(audience, position, copy)?,
+        None => (database.rows().loose_rows()).copy_with_identities(audience, position, copy)?,
     }
     let conflicts = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, error)
                      SELECT audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts

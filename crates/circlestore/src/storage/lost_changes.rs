@@ -87,8 +87,13 @@ pub(super) fn note_copy(
                   VALUES (?, ?, FALSE, ?, ?, 'delete')";
     let changes = database.rows().lost_changes();
     for_each_deleted(database, (audience, Position::START), |_, row| {
-        let (before, after) = (Some(row.clone()), None);
-        if changes.prospect(&LostChange { before, after })? == Prospect::Back {
+        let (before, after, identity) = (Some(row.clone()), None, None);
+        if changes.prospect(&LostChange {
+            before,
+            after,
+            identity,
+        })? == Prospect::Back
+        {
             let at = row.position.0.cast_signed();
             database.run(insert, (audience.to_string(), at, row.table, row.content))?;
         }
@@ -301,6 +306,7 @@ pub(crate) fn drop_those_back(database: &Database, audience: Audience) -> Result
         if let LostChange {
             before: Some(before),
             after: Some(_),
+            ..
         } = &mut it.change
             && let Some(raised) = changes.add_amounts(&amounts, before, now)?
         {
@@ -372,7 +378,7 @@ fn read_listed(
     most: i64,
 ) -> Result<Vec<Listed>> {
     let sql = "SELECT position, table_name, content, id, change IS 'delete', before, compared_at,
-                 coalesce(earlier_table, table_name), needs NOT NULL
+                 coalesce(earlier_table, table_name), needs NOT NULL, identity
                FROM circlestore__held_over
                WHERE audience = ? AND id >= ? AND id < ? AND is_voided AND error IS NULL ORDER BY id LIMIT ?";
     database.select(
@@ -396,7 +402,11 @@ fn read_listed(
             };
             Ok(Listed {
                 id: row.get(3)?,
-                change: LostChange { before, after },
+                change: LostChange {
+                    before,
+                    after,
+                    identity: row.get(9)?,
+                },
                 compared_at,
                 needs_migrations: row.get(8)?,
             })

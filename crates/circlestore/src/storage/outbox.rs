@@ -338,7 +338,6 @@ pub(crate) fn name_dependencies(database: &mut Database, draft: &mut Draft) -> R
     }
     if let Some(dependencies) = &database.outbox.dependencies {
         dependencies.fill(draft);
-        dependencies.fill_seen(draft, |id| database.outbox.seqs.contains_key(&id));
         let movers = dependencies.movers_in_circles(draft).into_iter();
         let circle_of = |id| {
             database

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, Position, WriteId};
 use circlestore_rows::{
-    Access, Draft, FoldInput, LaterWrites, Loss, Rows, ShownWrite, Tentative, Undo, Verdicts,
+    Access, Draft, FoldInput, LaterWrites, Loss, Rows, Tentative, Undo, Verdicts,
 };
 
 use super::{
@@ -90,28 +90,28 @@ fn confirm_in_place(
     Ok(verdicts)
 }
 
-/// The undecided writes that are in the tables, in order.
-pub(crate) fn shown_writes(database: &Database) -> Result<Vec<ShownWrite>> {
-    let items = database.outbox.items().iter();
-    let shown = |item: &Item| {
-        Ok(ShownWrite {
-            id: item.id,
-            draft: outbox::draft_of(database, item)?,
-            undo: stored_undo::load(database.rows.connection(), item.seq)?,
-        })
-    };
-    items
-        .filter(|it| it.task.is_write() && it.showing.is_shown())
-        .map(shown)
-        .collect()
-}
-
 /// Leaves only the confirmed rows. [`put_writes_back`] must follow in the same
 /// transaction, and the two cost as much as making all the undecided writes again.
 pub(crate) fn take_writes_off(database: &mut Database) -> Result<()> {
     Ok(database
         .overlay
         .take_all_off(database.rows.shown(), &database.outbox)?)
+}
+
+/// Applies the writes again that a library of format 8 has left in the outbox. A new write must see their rows' identities.
+pub(crate) fn give_shown_rows_identities(database: &mut Database, device: DeviceId) -> Result<()> {
+    const LEFT_BY_THE_CONVERSION: &str = "writes shown without identities";
+    let is_due = database
+        .read(|it| it.get::<bool>(LEFT_BY_THE_CONVERSION))?
+        .is_some();
+    if !is_due || database.access != super::Access::ReadAndWrite {
+        return Ok(());
+    }
+    database.write(super::Durability::Recomputable, |database| {
+        take_writes_off(database)?;
+        put_writes_back(database, device)?;
+        database.forget(LEFT_BY_THE_CONVERSION)
+    })
 }
 
 /// Whether an undecided write could hold or not according to who manages one of these circles.

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Position, Rejection, WriteId, codec::encode};
-use circlestore_rows::RetryTerms;
+use circlestore_rows::{KeptIdentity, RetryTerms};
 use serde::{Deserialize, Serialize};
 
 use super::{Database, Item, QueuedWrite, Sql, Task, later_writes, outbox};
@@ -15,6 +15,8 @@ use crate::Result;
 const REJECTED: &str = "rejected write ";
 /// The earlier writes that it builds on, and that had applied. This lasts as long as the first.
 const APPLIED_BEFORE: &str = "applied before write ";
+/// The rows that its changes mean. This lasts as long too.
+const IDENTITIES: &str = "rows meant by write ";
 /// The id of the write's retry, for as long as some rejected write may build on it.
 const RETRIED: &str = "retried write ";
 /// The `seq` of each retry that may still be queued.
@@ -50,6 +52,13 @@ fn keep_own_content(database: &Database, item: &Item) -> Result<Option<RetryTerm
     if !item.task.copies_rows() {
         let draft = outbox::draft_of(database, item)?;
         let terms = terms.insert(database.rows.retrier().terms_of(&draft, item.made_at));
+        if let Some(identities) = database
+            .rows
+            .retrier()
+            .identities_of((item.id, &draft), terms)
+        {
+            database.put(&format!("{IDENTITIES}{}", item.id), &identities)?;
+        }
         if let Some(content) = database
             .rows
             .retrier()
@@ -122,6 +131,11 @@ pub(crate) fn rejected_write(database: &Database, id: WriteId) -> Result<Option<
     database.get(&format!("{REJECTED}{id}"))
 }
 
+/// The rows that a rejected write's changes mean, unless it was made before format 9.
+pub(crate) fn identities(database: &Database, id: WriteId) -> Result<Option<Vec<KeptIdentity>>> {
+    database.get(&format!("{IDENTITIES}{id}"))
+}
+
 /// The applied writes that a rejected or lost one builds on.
 pub(crate) fn applied_before(database: &Database, id: WriteId) -> Result<Vec<WriteId>> {
     Ok((database.get(&format!("{APPLIED_BEFORE}{id}"))?).unwrap_or_default())
@@ -149,6 +163,7 @@ pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> R
 pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
     database.forget(&format!("{REJECTED}{id}"))?;
     database.forget(&format!("{APPLIED_BEFORE}{id}"))?;
+    database.forget(&format!("{IDENTITIES}{id}"))?;
     if !keeps_any(database)? {
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
         database.run(sql, [])?;

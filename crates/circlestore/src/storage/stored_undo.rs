@@ -4,8 +4,7 @@
 //! the size of a row. So a large undo is cut into pieces, which have a table of their own. The write's
 //! column `undo` is then empty.
 
-use circlestore_protocol::codec::{decode, encode};
-use circlestore_rows::{Error, Result, Undo};
+use circlestore_rows::{Result, Undo};
 use rusqlite::Connection;
 
 const PIECE_BYTES: usize = 1 << 20;
@@ -13,7 +12,7 @@ const PIECE_BYTES: usize = 1 << 20;
 /// Replaces the pieces of the write `seq`, and returns the value for its column.
 pub(super) fn store(connection: &Connection, seq: i64, undo: &Undo) -> Result<Vec<u8>> {
     forget(connection, seq)?;
-    let bytes = encode(undo);
+    let bytes = undo.encode();
     if bytes.len() <= PIECE_BYTES {
         return Ok(bytes);
     }
@@ -37,7 +36,7 @@ pub(super) fn load(connection: &Connection, seq: i64) -> Result<Undo> {
             bytes.append(&mut piece.get(0)?);
         }
     }
-    decode(&bytes).map_err(|_| Error::Damaged("outbox"))
+    Undo::decode(&bytes)
 }
 
 pub(super) fn forget(connection: &Connection, seq: i64) -> Result<()> {

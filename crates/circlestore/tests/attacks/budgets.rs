@@ -201,7 +201,8 @@ fn a_member_who_deletes_and_restores_many_rows_by_tiny_writes_is_held_back_by_na
         let write = column(&mal, "SELECT DISTINCT write FROM circlestore_conflicts");
         let write = write[0].as_text().unwrap().parse().unwrap();
         run(&mal, "INSERT INTO patient VALUES ('p')");
-        mal.restore_conflicts(write, None).unwrap();
+        mal.restore_conflicts_with(write, None, circlestore::Onto::PresentRows)
+            .unwrap();
         stage.sync_with(&mal, |_, _| {})
     };
 

@@ -165,7 +165,7 @@ fn a_device_whose_clock_is_ahead_makes_nobody_forget_and_still_syncs() {
     it.stage.sync(&[&it.ann, &it.ann, &it.ben]);
     assert_eq!(it.count_forgets(), 0);
     assert_eq!(column(&it.ben, "SELECT id FROM notice"), ["n".into()]);
-    assert_eq!(it.ann.undo_delete(it.delete, None).unwrap().left, 0);
+    assert_eq!(it.ann.undo_delete(it.delete, None).unwrap().left, Some(0));
 }
 
 #[test]
@@ -174,7 +174,7 @@ fn the_same_wrong_date_on_a_device_and_its_relay_makes_nobody_forget() {
     it.set_dates_ahead(2 * WEEK_MS);
     it.stage.sync(&[&it.ann, &it.ben]);
     assert_eq!(it.count_forgets(), 0);
-    assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 0);
+    assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, Some(0));
 }
 
 #[test]
@@ -262,4 +262,16 @@ fn two_members_of_a_quiet_circle_publish_a_checkpoint_once_the_store_has_forgott
         it.settle();
         assert_eq!(checkpoints(&it), 2);
     }
+}
+
+#[test]
+fn an_undo_does_not_say_how_many_rows_are_left_of_a_delete_that_the_store_has_forgotten() {
+    let mut it = Mistake::with_a_nulled_reference();
+    it.pass(WEEK_MS + 12 * HOUR_MS);
+    it.settle();
+    run(&it.ann, "INSERT INTO patient VALUES ('p')");
+    it.settle();
+    let undone = (it.ben).undo_delete_with(it.delete, None, circlestore::Onto::PresentRows);
+    assert_eq!(undone.unwrap().left, None);
+    assert_eq!(column(&it.ben, "SELECT patient FROM note"), ["p".into()]);
 }

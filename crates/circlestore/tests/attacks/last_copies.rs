@@ -74,7 +74,10 @@ fn a_member_keeps_the_rows_that_a_reset_takes_away_and_can_restore_them() {
     assert_eq!(column(&cleo, NOTES), ["early".into(), "kept".into()]);
     assert_eq!(column(&cleo, VOIDED), ["edited".into(), "late".into()]);
 
-    assert_eq!(cleo.restore_voided_rows(circle.into()).unwrap().left, 0);
+    assert_eq!(
+        cleo.restore_voided_rows(circle.into()).unwrap().left,
+        Some(0)
+    );
     stage.sync(&[&cleo, &ben]);
     let all = ["edited".into(), "kept".into(), "late".into()];
     assert_eq!(column(&ben, NOTES), all);
@@ -105,7 +108,7 @@ fn after_a_reset_of_the_store_a_row_that_cannot_come_back_keeps_no_other_out() {
     assert_eq!(column(&ada, notices), []);
 
     run(&ada, "INSERT INTO notice VALUES ('z', '2')");
-    assert_eq!(ada.restore_voided_rows(audience).unwrap().left, 1);
+    assert_eq!(ada.restore_voided_rows(audience).unwrap().left, Some(1));
     stage.sync(&[&ada]);
     assert_eq!(column(&ada, notices), ["a".into(), "c".into(), "z".into()]);
     assert!(ada.dismiss_voided_rows(audience).unwrap());
@@ -177,7 +180,10 @@ fn rows_are_held_over_as_they_were_at_the_withheld_key_whatever_follows_in_its_b
     mallory.make(&mut stage, &opening(circle, &[Epoch(1), Epoch(2)]));
     stage.sync(&[&ben]);
     assert_eq!(column(&ben, VOIDED), ["readable".into()]);
-    assert_eq!(ben.restore_voided_rows(circle.into()).unwrap().left, 0);
+    assert_eq!(
+        ben.restore_voided_rows(circle.into()).unwrap().left,
+        Some(0)
+    );
     let all = ["early!".into(), "open!".into(), "readable!".into()];
     assert_eq!(column(&ben, NOTES), all);
 }
@@ -240,13 +246,19 @@ fn voided_rows_come_back_through_the_migrations_before_and_after_their_copy() {
 
     migrate(&mut stage, "ALTER TABLE note RENAME TO memo");
     stage.sync(&[&ben]);
-    assert_eq!(ben.restore_voided_rows(circle.into()).unwrap().left, 0);
+    assert_eq!(
+        ben.restore_voided_rows(circle.into()).unwrap().left,
+        Some(0)
+    );
     let memos = column(&ben, "SELECT body FROM memo ORDER BY body");
     assert_eq!(memos, ["early!".into(), "late!".into()]);
 
     migrate(&mut stage, "DROP TABLE memo");
     stage.sync(&[&cleo]);
-    assert_eq!(cleo.restore_voided_rows(circle.into()).unwrap().left, 2);
+    assert_eq!(
+        cleo.restore_voided_rows(circle.into()).unwrap().left,
+        Some(2)
+    );
 }
 
 #[test]
@@ -879,11 +891,17 @@ fn a_voided_row_comes_back_once_another_has_given_up_its_unique_value() {
         "INSERT INTO notice VALUES ('c', '9')",
     ]);
     run(&ada, "INSERT INTO notice VALUES ('later', '9')");
-    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    assert_eq!(
+        ada.restore_voided_rows(Audience::Store).unwrap().left,
+        Some(1)
+    );
     assert_eq!(column(&ada, VOIDED), ["9".into()]);
 
     run(&ada, "DELETE FROM notice WHERE id = 'later'");
-    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 0);
+    assert_eq!(
+        ada.restore_voided_rows(Audience::Store).unwrap().left,
+        Some(0)
+    );
     stage.sync(&[&ada]);
     let notices = column(&ada, "SELECT id || body FROM notice ORDER BY id");
     assert_eq!(
@@ -909,7 +927,7 @@ fn a_voided_child_whose_parent_cannot_come_back_keeps_no_other_row_out() {
     run(&ada, "INSERT INTO notice VALUES ('later', '9')");
     let restored = ada.restore_voided_rows(Audience::Store);
     let undone = restored.expect("one row has kept all the others out");
-    assert_eq!(undone.left, 2);
+    assert_eq!(undone.left, Some(2));
     assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
 }
 
@@ -933,7 +951,10 @@ fn nor_does_one_that_a_new_reference_takes_outside_its_audience() {
     );
     ada.migrate(&rebuild).unwrap();
     stage.sync(&[&ada]);
-    assert_eq!(ada.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    assert_eq!(
+        ada.restore_voided_rows(Audience::Store).unwrap().left,
+        Some(1)
+    );
     assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
 }
 
@@ -984,7 +1005,7 @@ fn nor_does_one_that_breaks_any_other_rule_which_a_later_migration_has_added() {
             let state = ada.outbox_item(id).unwrap().unwrap().state;
             assert_eq!(state, circlestore::ItemState::Applied, "{ddl}");
         }
-        assert!(undone.left > 0, "{ddl}");
+        assert!(undone.left > Some(0), "{ddl}");
         assert_eq!(column(&ada, "SELECT id FROM price"), ["unrelated".into()]);
     }
 }

@@ -145,7 +145,7 @@ fn an_undo_repeats_a_statement_that_reads_a_generated_column() {
     let delete = write(&it.ada, "DELETE FROM dose");
     it.migrate("ALTER TABLE dose ADD billed; UPDATE dose SET billed = twice");
     it.migrate("ALTER TABLE dose ADD more");
-    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(0));
     it.sync();
     assert_eq!(it.read("SELECT billed FROM dose"), "10");
 }

@@ -59,7 +59,7 @@ fn a_protected_row_that_was_deleted_after_it_was_set_aside_is_left_out_whoever_r
     run(&ann, "DELETE FROM med WHERE id = 'stopped'");
     stage.sync(&[&ada, &ann, &ben]);
 
-    assert_eq!(ben.undo_delete(delete, None).unwrap().left, 1);
+    assert_eq!(ben.undo_delete(delete, None).unwrap().left, Some(1));
     stage.sync(&[&ben, &ann]);
     assert_eq!(column(&ann, "SELECT id FROM med"), ["kept".into()]);
     assert_eq!(column(&ben, "SELECT id FROM med"), ["kept".into()]);
@@ -112,7 +112,7 @@ fn a_newcomer_restores_another_authors_rows_but_for_one_that_she_has_deleted_sin
         ben.undo_delete(stop, None).unwrap_err().name(),
         "NothingToUndo"
     );
-    assert_eq!(ann.undo_delete(stop, None).unwrap().left, 0);
+    assert_eq!(ann.undo_delete(stop, None).unwrap().left, Some(0));
     let back = column(&ann, "SELECT id FROM med ORDER BY id");
     assert_eq!(back, ["kept".into(), "stopped".into()]);
 }

@@ -68,7 +68,7 @@ fn a_queued_undo_loses_if_a_migration_takes_some_of_what_it_names() {
     );
     it.sync();
     assert_eq!(outcome(&it.ben, undo.writes[1]), "lost SchemaChanged");
-    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(1));
     assert_eq!(it.read("SELECT ward FROM trolley"), "east");
 }
 
@@ -84,7 +84,7 @@ fn any_writer_sets_again_what_a_delete_in_the_store_has_nulled_in_an_append_only
     );
     let delete = write(&it.ada, "DELETE FROM patient");
     it.sync();
-    assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, 0);
+    assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, Some(0));
     it.sync();
     assert_eq!(it.read("SELECT patient FROM dose"), "7");
 }
@@ -125,7 +125,7 @@ fn a_row_that_is_too_large_to_convert_follows_a_copy_that_leaves_its_long_values
         "CREATE TABLE next (ref TEXT PRIMARY KEY, a, b, c); INSERT INTO next SELECT 's-' || id, a, b, c FROM scan;
          DROP TABLE scan; ALTER TABLE next RENAME TO scan",
     );
-    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(0));
     assert_eq!(it.read("SELECT ref, length(c) FROM scan"), "s-x 1500000");
 }
 
@@ -145,7 +145,7 @@ fn a_row_that_cannot_come_back_keeps_no_other_out_and_stays_listed() {
         let on_purpose = write(&it.ada, "DELETE FROM drug");
         it.sync();
         match undoes {
-            true => assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, 1),
+            true => assert_eq!(it.ben.undo_delete(delete, None).unwrap().left, Some(1)),
             false => drop(it.ben.restore_conflicts(delete, None).unwrap()),
         }
         it.sync();
@@ -213,7 +213,7 @@ fn a_reference_still_counts_as_left_once_a_migration_has_given_its_rows_key_to_a
     assert_eq!(it.migrate("UPDATE trolley SET id = id - 1"), "applied");
     write(&it.ada, "UPDATE trolley SET ward = NULL");
     it.sync();
-    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(1));
 }
 
 #[test]
@@ -257,7 +257,7 @@ fn a_delete_is_undone_after_a_migration_has_read_a_generated_column_or_has_delet
         let mut it = Pair::new(schema, "INSERT INTO dose VALUES (1, 5), (2, 7)");
         let delete = write(&it.ada, "DELETE FROM dose WHERE id = 1");
         assert_eq!(it.migrate(migration), "applied");
-        assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+        assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(0));
         it.sync();
         assert_eq!(it.read("SELECT grams FROM dose WHERE id = 1"), dose);
     }

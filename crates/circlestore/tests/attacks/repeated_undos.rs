@@ -69,7 +69,10 @@ impl Mistake {
     }
 
     fn undo_on(&self, device: &Device) -> WriteId {
-        device.undo_delete(self.delete, None).unwrap().writes[0]
+        device
+            .undo_delete_with(self.delete, None, circlestore::Onto::PresentRows)
+            .unwrap()
+            .writes[0]
     }
 
     /// Returns the charts that Ann then has. She sends nothing yet.
@@ -176,7 +179,9 @@ fn an_undo_loses_to_one_that_its_device_passes_over_in_a_checkpoint() {
 fn a_second_undo_on_one_device_passes_over_what_an_undecided_one_has_brought_back() {
     for (it, sequel) in Mistake::all() {
         let expected = it.ann_undoes_and_goes_on(sequel);
-        let again = it.ann.undo_delete(it.delete, None);
+        let again = it
+            .ann
+            .undo_delete_with(it.delete, None, circlestore::Onto::PresentRows);
         assert_eq!(charts(&it.ann), expected, "{sequel:?}");
         assert_eq!(again.unwrap_err().name(), "NothingToUndo");
     }
@@ -266,7 +271,7 @@ fn a_lost_undo_can_be_repeated_for_the_rest_and_the_edits_behind_it_are_kept() {
         it.stage.sync(&[&it.ann, &it.ben]);
         assert_eq!(outcome(&it.ben, late), ["AlreadyResolved".into()]);
 
-        assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, 0);
+        assert_eq!(it.ben.undo_delete(it.delete, None).unwrap().left, Some(0));
         let edit = column(&it.ben, "SELECT write FROM circlestore_conflicts");
         let [Value::Text(edit)] = &edit[..] else {
             panic!("{edit:?}");
@@ -498,11 +503,11 @@ fn an_undo_counts_a_row_that_was_set_aside_and_then_deleted_as_left() {
     }
 
     let ids = "SELECT id FROM chart ORDER BY id";
-    assert_eq!(ann.undo_delete(first, None).unwrap().left, 1);
+    assert_eq!(ann.undo_delete(first, None).unwrap().left, Some(1));
     stage.sync(&[&ann, &ben]);
     assert_eq!(column(&ben, ids), ["d".into()]);
 
-    assert_eq!(ann.undo_delete(second, None).unwrap().left, 0);
+    assert_eq!(ann.undo_delete(second, None).unwrap().left, Some(0));
     stage.sync(&[&ann, &ben]);
     assert_eq!(column(&ben, ids), ["c".into(), "d".into()]);
 }

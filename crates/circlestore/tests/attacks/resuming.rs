@@ -108,7 +108,9 @@ pub fn settle(stage: &mut Stage, devices: &[&Device]) {
     try_sync(stage, devices);
     try_sync(stage, devices);
     for (number, device) in devices.iter().enumerate() {
-        let sql = format!("REPLACE INTO stock (id, count) VALUES ('z{number}', random())");
+        let sql = format!(
+            "INSERT INTO stock (id, count) VALUES ('z{number}', random()) ON CONFLICT DO UPDATE SET count = random()"
+        );
         let id = write(device, &sql);
         stage.sync(&[device]);
         assert_eq!(outcome(device, id), (ItemState::Applied, None));
@@ -205,7 +207,10 @@ fn the_rows_of_an_author_who_never_returns_can_be_restored_from_the_list() {
     settle(&mut stage, &[&ben, &ada]);
 
     assert_eq!(texts(&ben, VOIDED), ["masks"]);
-    assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 1);
+    assert_eq!(
+        ben.restore_voided_rows(Audience::Store).unwrap().left,
+        Some(1)
+    );
     ada.revoke_with(
         &[cleo.user().unwrap()],
         &[],
@@ -214,7 +219,10 @@ fn the_rows_of_an_author_who_never_returns_can_be_restored_from_the_list() {
     )
     .unwrap();
     stage.sync(&[&ada, &ben]);
-    assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 0);
+    assert_eq!(
+        ben.restore_voided_rows(Audience::Store).unwrap().left,
+        Some(0)
+    );
     stage.sync(&[&ben, &ada]);
     assert_eq!(
         texts(&ada, "SELECT id FROM stock WHERE id = 'masks'"),

@@ -96,10 +96,11 @@ fn a_retry_reaches_no_row_that_has_taken_its_key() {
 }
 
 #[test]
-fn a_late_edit_reaches_a_row_that_has_been_undone_or_typed_in_again() {
+fn a_late_edit_reaches_a_row_that_has_been_undone_and_one_that_was_typed_in_again_only_when_told_to()
+ {
     for is_undone in [false, true] {
         let mut it = ward("");
-        write(&it.ben, NOTE);
+        let late = write(&it.ben, NOTE);
         let delete = write(&it.ada, DISCHARGE);
         it.stage.sync(&[&it.ada]);
         match is_undone {
@@ -107,6 +108,13 @@ fn a_late_edit_reaches_a_row_that_has_been_undone_or_typed_in_again() {
             false => drop(write(&it.ada, ROSA)),
         }
         it.sync();
+        if !is_undone {
+            assert_eq!(it.read("SELECT note FROM bed WHERE number = 1"), "null");
+            it.ben
+                .restore_conflicts_with(late, None, circlestore::Onto::PresentRows)
+                .unwrap();
+            it.sync();
+        }
         assert_eq!(it.read("SELECT note FROM bed WHERE number = 1"), "fasting");
     }
 }
@@ -115,12 +123,10 @@ fn a_late_edit_reaches_a_row_that_has_been_undone_or_typed_in_again() {
 fn a_device_edits_the_rows_to_which_its_own_undecided_writes_have_passed_keys() {
     let mut it = ward("");
     let chart = format!("{NOTE}; INSERT INTO chart VALUES ('{}', 'c', 1)", it.team);
-    let replace = "REPLACE INTO bed VALUES (1, 'Zoe', NULL)";
     for _ in 0..2 {
-        let writes =
-            [DISCHARGE, ZED, DISCHARGE, ZED, replace, &chart].map(|sql| write(&it.ben, sql));
+        let writes = [DISCHARGE, ZED, DISCHARGE, ZED, &chart].map(|sql| write(&it.ben, sql));
         it.sync();
-        assert_eq!(writes.map(|id| outcome(&it.ben, id)), ["applied"; 6]);
+        assert_eq!(writes.map(|id| outcome(&it.ben, id)), ["applied"; 5]);
         assert_eq!(
             it.read("SELECT note FROM bed JOIN chart ON bed = number"),
             "fasting"
@@ -182,7 +188,7 @@ fn a_restore_leaves_out_the_rows_whose_parents_key_another_has_until_their_own_i
 }
 
 #[test]
-fn an_undo_returns_children_to_a_row_that_was_typed_in_again_and_edited() {
+fn an_undo_returns_children_to_a_row_that_was_typed_in_again_and_edited_when_told_to() {
     for is_synced in [false, true] {
         let mut it =
             ward("INSERT INTO drip VALUES ('insulin', 1); INSERT INTO chart VALUES ($, 'c', 1)");
@@ -193,7 +199,14 @@ fn an_undo_returns_children_to_a_row_that_was_typed_in_again_and_edited() {
         if is_synced {
             it.sync();
         }
-        assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 0);
+        assert!(it.ada.undo_delete(delete, None).is_err());
+        assert_eq!(
+            it.ada
+                .undo_delete_with(delete, None, circlestore::Onto::PresentRows)
+                .unwrap()
+                .left,
+            Some(0)
+        );
         it.sync();
         assert_eq!(it.read(CHILDREN), "Rosa Rosa");
     }
@@ -305,7 +318,7 @@ fn an_undo_sets_no_reference_on_a_row_that_a_move_has_brought_under_that_key() {
             .unwrap();
     }
     it.sync();
-    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, 1);
+    assert_eq!(it.ada.undo_delete(delete, None).unwrap().left, Some(1));
     assert_eq!(it.read("SELECT body FROM note WHERE patient NOT NULL"), "");
 }
 
@@ -368,10 +381,8 @@ fn a_circles_pending_child_loses_on_its_own_device_too_once_its_parent_is_replac
         &it.ben,
         &format!("INSERT INTO chart VALUES ('{}', 1)", it.team),
     );
-    write(
-        &it.ada,
-        "DELETE FROM bed; INSERT INTO bed VALUES (1, 'Ruth')",
-    );
+    write(&it.ada, "DELETE FROM bed");
+    write(&it.ada, "INSERT INTO bed VALUES (1, 'Ruth')");
     it.sync();
     assert_eq!(outcome(&it.ben, chart), "lost ParentMissing");
     assert_eq!(column(&it.ben, "SELECT bed FROM chart"), []);
@@ -414,4 +425,29 @@ fn a_spanning_write_applies_whole_or_loses_whole_if_its_circles_row_is_replaced(
             "1"
         );
     }
+}
+
+#[test]
+fn a_rejected_save_of_a_parent_and_its_unchanged_child_is_retried() {
+    let schema = format!(
+        "CREATE TABLE plan ({CIRCLE}, id TEXT, body TEXT, PRIMARY KEY (circle, id));
+         CREATE TABLE dose ({CIRCLE}, id TEXT, plan TEXT, PRIMARY KEY (circle, id), FOREIGN KEY (circle, plan) REFERENCES plan ON DELETE CASCADE)"
+    );
+    let mut it = Pair::new(
+        &schema,
+        "INSERT INTO plan VALUES ($, 'p', 'first'); INSERT INTO dose VALUES ($, 'a', 'p'), ($, 'b', 'p')",
+    );
+    let save = "REPLACE INTO plan VALUES ($, 'p', 'second'); INSERT INTO dose VALUES ($, 'a', 'p')";
+    let save = write(&it.ben, &save.replace('$', &format!("'{}'", it.team)));
+    let ben = [it.ben.user().unwrap()];
+    it.ada.remove_members(it.team, &ben).unwrap();
+    it.sync();
+    it.ada.add_members(it.team, &ben, false).unwrap();
+    it.sync();
+    it.ben.retry(save).unwrap();
+    it.sync();
+    assert_eq!(
+        it.read("SELECT body, dose.id FROM plan JOIN dose"),
+        "second a"
+    );
 }

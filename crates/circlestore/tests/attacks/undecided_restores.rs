@@ -91,6 +91,14 @@ fn restore(write: WriteId) -> impl Fn(&Device) -> WriteId {
     move |device| device.restore_conflicts(write, None).unwrap()
 }
 
+fn restore_onto_present_rows(write: WriteId) -> impl Fn(&Device) -> WriteId {
+    move |device| {
+        device
+            .restore_conflicts_with(write, None, circlestore::Onto::PresentRows)
+            .unwrap()
+    }
+}
+
 fn undo(write: WriteId) -> impl Fn(&Device) -> WriteId {
     move |device| device.undo_delete(write, None).unwrap().writes[0]
 }
@@ -121,7 +129,7 @@ fn a_restore_loses_with_the_delete_for_which_it_nulled_a_reference() {
     let is_whole = "SELECT count(*) FROM chart WHERE ward = 'west'";
     ward.repair_over(
         "DELETE FROM ward WHERE id = 'west'",
-        restore(delete),
+        restore_onto_present_rows(delete),
         is_whole,
     );
 }
@@ -178,7 +186,7 @@ fn a_restore_outlives_a_lost_update_of_a_parent_that_it_passes_over() {
     let delete = ward.by_ada("DELETE FROM bed WHERE id = 'a'");
     ward.by_ada("INSERT INTO bed VALUES ('a', 'free', 'east')");
     ward.doomed("UPDATE bed SET state = 'taken'");
-    restore(delete)(&ward.ben);
+    restore_onto_present_rows(delete)(&ward.ben);
     ward.sync();
     assert_eq!(column(&ward.ben, "SELECT id FROM chart"), ["c".into()]);
 }

@@ -99,7 +99,7 @@ fn only_what_the_lost_writes_changed_is_restored_and_later_changes_stand() {
         assert_eq!(ben.restore_voided_rows(audience).unwrap().writes, []);
         (ada.revoke_with(&[cleo.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
         stage.sync(&[&ada, &ben]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 1);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(1));
         stage.sync(&[&ben, &ada]);
         assert_eq!(
             texts(&ada, ITEMS),
@@ -121,7 +121,7 @@ fn a_lost_sum_counts_once_whether_or_not_its_author_returns() {
             (ada.revoke_with(&[cleo.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
         }
         try_sync(&mut stage, &[&ada, &cleo, &ben]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
         stage.sync(&[&ben, &ada]);
         assert_eq!(texts(&ada, ITEMS)[0], "p 0 0 90");
     }
@@ -136,7 +136,7 @@ fn a_lost_row_that_is_larger_than_a_write_is_restored() {
     let (mut stage, [ada, ben, cleo], audience) = after_losing(false, &lost);
     (ada.revoke_with(&[cleo.user().unwrap()], &[], &[], Allow::DESTROY)).unwrap();
     stage.sync(&[&ada, &ben]);
-    assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+    assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
     stage.sync(&[&ben, &ada]);
     let length = "SELECT length(a) + length(b) FROM item WHERE id = 'scan'";
     assert_eq!(column(&ada, length), [Value::from(3_000_000)]);
@@ -182,7 +182,10 @@ fn a_restored_row_that_is_then_deleted_stays_deleted_when_its_author_returns() {
                 run_each(cleo, audience, &lost[..usize::from(is_in_circle)]);
             });
         stage.sync(&[&ben]);
-        assert_eq!(ben.restore_voided_rows(Audience::Store).unwrap().left, 0);
+        assert_eq!(
+            ben.restore_voided_rows(Audience::Store).unwrap().left,
+            Some(0)
+        );
         // A row with a sum waits for its author, so Ben types that one in.
         run_each(&ben, audience, &lost);
         stage.sync(&[&ben, &ada]);
@@ -237,7 +240,7 @@ fn a_list_is_restored_although_later_checkpoints_were_published_before_its_devic
 
         stage.sync(&[&ben]);
         assert_eq!(texts(&ben, LISTED), ["p update"]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
         stage.sync(&[&ben, &ada]);
         assert_eq!(texts(&ada, ITEMS)[..2], ["p 1 0 100", "q 0 2 100"]);
     }
@@ -272,7 +275,7 @@ fn after_a_lost_migration_only_the_rows_that_need_it_wait_until_it_is_made_again
         ];
         let (mut stage, [ada, ben], audience) =
             after_losing_a_migration(is_in_circle, MIGRATION, &lost);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 2);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(2));
         assert_eq!(
             texts(&ben, LISTED),
             ["q update SchemaChanged", "u insert SchemaChanged"]
@@ -281,7 +284,7 @@ fn after_a_lost_migration_only_the_rows_that_need_it_wait_until_it_is_made_again
         stage.sync(&[&ben, &ada]);
         ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
         stage.sync(&[&ada, &ben]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
         stage.sync(&[&ben, &ada]);
         assert_eq!(
             texts(&ada, "SELECT id || first || c FROM thing ORDER BY id"),
@@ -301,7 +304,7 @@ fn values_that_a_lost_migration_had_converted_are_not_converted_twice() {
 
         ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
         stage.sync(&[&ada, &ben]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
         stage.sync(&[&ben, &ada]);
         assert_eq!(texts(&ada, ITEMS)[..2], ["p 1005 0 100", "q 1000 0 100"]);
     }
@@ -316,7 +319,7 @@ fn rows_that_a_lost_migration_had_given_other_keys_are_not_taken_for_deleted() {
     ada.migrate_with(MIGRATION, Allow::DESTROY).unwrap();
     stage.sync(&[&ada, &ben]);
     let restored = ben.restore_voided_rows(audience).unwrap();
-    assert_eq!((restored.writes, restored.left), (vec![], 0));
+    assert_eq!((restored.writes, restored.left), (vec![], Some(0)));
 }
 
 #[test]
@@ -330,7 +333,7 @@ fn what_is_still_missing_of_a_sum_is_restored_after_another_author_has_returned(
         revoke(&mut stage, &cleo);
         stage.sync(&[&ben]);
         assert_eq!(texts(&ben, LISTED), ["p update"]);
-        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 0);
+        assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(0));
         stage.sync(&[&ben, &ada]);
         assert_eq!(texts(&ada, ITEMS)[..2], ["p 0 0 89", "q 0 0 99"]);
     }
@@ -347,7 +350,7 @@ fn two_rows_that_had_swapped_a_unique_value_come_back_although_another_cannot() 
     run(&ada, "INSERT INTO bed VALUES ('n', 3)");
     revoke(&mut stage, &cleo);
     stage.sync(&[&ben]);
-    assert_eq!(ben.restore_voided_rows(audience).unwrap().left, 1);
+    assert_eq!(ben.restore_voided_rows(audience).unwrap().left, Some(1));
     stage.sync(&[&ben, &ada]);
     let beds = "SELECT patient || number FROM bed ORDER BY 1";
     assert_eq!(texts(&ada, beds), ["a2", "n3", "z1"]);
@@ -392,7 +395,7 @@ fn rows_that_need_a_lost_migration_are_restored_although_others_ran_before_it_wa
                 stage.sync(&[&ada, &ben]);
             }
             let left = ben.restore_voided_rows(audience).unwrap().left;
-            assert_eq!(left, usize::from(!restored), "{other}");
+            assert_eq!(left, Some(usize::from(!restored)), "{other}");
             stage.sync(&[&ben, &ada]);
             let row = texts(&ada, "SELECT b || total || c FROM item WHERE id = 'u'");
             assert_eq!(row, ["234"][..usize::from(restored)], "{other}");

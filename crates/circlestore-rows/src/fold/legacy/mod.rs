@@ -1,5 +1,6 @@
-//! The verdicts that only a log of format 5 or 6 needs. They are frozen, since such a log must replay to the rows that
+//! The verdicts that only a log of an earlier format needs. They are frozen, since such a log must replay to the rows that
 //! its readers have.
 
 mod late;
+mod passed_keys;
 pub(super) mod restarts;

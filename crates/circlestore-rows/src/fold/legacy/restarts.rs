@@ -141,7 +141,7 @@ impl Fold<'_> {
             let needs_rights =
                 rules.author.is_some() || (rules.admins_write && !self.writer.is_admin);
             if matches!(insert, RowChange::Insert { .. }) && !needs_rights {
-                parents.add(self.tables, table.id, row);
+                parents.add(self.tables, (table.id, row, None));
             }
         }
         Ok((merged, parents))

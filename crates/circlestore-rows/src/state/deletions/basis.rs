@@ -1,8 +1,8 @@
 //! Conflicts whose keys are older than their position.
 //!
-//! A conflict names rows as they were keyed just before its position. That is not so if its author had missed a key's
-//! passing to another row, or if a restore has carried it over from an earlier position. One record then says which
-//! position its keys belong to, and lasts as long as the conflicts do.
+//! A conflict with no [identity](super::identities) on record names rows as they were keyed just before its position. That is not so
+//! if its author had missed a key's passing to another row, or if a restore has carried it over from an earlier position. One
+//! record then says which position its keys belong to, and lasts as long as the conflicts do.
 
 use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};

@@ -8,7 +8,7 @@ use serde_json::{Map, Value as Json};
 
 use super::Record;
 use crate::{
-    Result, RowChange, Value,
+    Identity, Result, RowChange, Value,
     schema::{Column, ColumnId, LATEST, OnDelete, Roles, Schema, Table, TableId},
     state::{
         conflicts,
@@ -47,14 +47,16 @@ pub(crate) enum Kind {
     Returned,
     /// The key of a row that an undo has [spelled out](super::spelled_out).
     Undone,
-    /// A key that a row has [left](super::vacated).
+    /// A key that a row has [left](super::legacy::vacated).
     Vacated,
     /// The [position](super::basis) to which the keys of its write's conflicts belong.
     Basis,
+    /// The [rows](super::identities) that some of its write's conflicts mean.
+    Identities,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 13] = [
+    const NAMES: [(Self, &str); 14] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -68,6 +70,7 @@ impl Kind {
         (Self::Undone, "undone"),
         (Self::Vacated, "vacated"),
         (Self::Basis, "basis"),
+        (Self::Identities, "identities"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -96,6 +99,9 @@ pub(crate) struct Deleted {
     pub(crate) roles: Option<(bool, bool)>,
     /// The position whose schema the values belong to. It is the delete's, unless a migration has converted them.
     pub(crate) as_of: Position,
+    /// From format 9, the row and the parents that it had. It is kept after the rest.
+    #[serde(skip)]
+    pub(crate) identity: Option<Identity>,
 }
 
 impl Deleted {
@@ -112,7 +118,12 @@ impl Deleted {
             values: kept.map(|id| (id, row[id].clone())).collect(),
             defaults: Vec::new(),
             roles: None,
+            identity: None,
         }
+    }
+
+    pub(crate) fn named(self, identity: Option<Identity>) -> Self {
+        Self { identity, ..self }
     }
 
     pub(crate) fn row(table: &Table, at: Position, row: &Row) -> Self {
@@ -158,7 +169,7 @@ impl Deleted {
     }
 
     pub(super) fn encode(&self, kind: Kind) -> (Kind, Value) {
-        match pack(Vec::new(), self) {
+        match self.identity.iter().fold(pack(Vec::new(), self), pack) {
             bytes if bytes.len() > LARGEST_BYTES => (Kind::TooLong, Value::Null),
             bytes => (kind, bytes.into()),
         }
@@ -166,7 +177,8 @@ impl Deleted {
 
     /// `None` unless it fits the schema. It may come from a false checkpoint.
     fn decode(schema: &Schema, bytes: &[u8]) -> Option<Self> {
-        let deleted: Self = postcard::from_bytes(bytes).ok()?;
+        let (deleted, rest): (Self, _) = postcard::take_from_bytes(bytes).ok()?;
+        let deleted = deleted.named(postcard::from_bytes(rest).ok());
         let columns = schema.table(deleted.table)?.columns.len();
         let fits = (deleted.values.iter().chain(&deleted.defaults)).all(|it| it.0 < columns);
         fits.then_some(deleted)
@@ -224,11 +236,26 @@ impl Record {
     /// `None` if it holds nothing that fits the schema.
     pub(crate) fn deleted(&self, schema: &Schema) -> Option<Deleted> {
         match &self.content {
-            _ if matches!(self.kind, Kind::Vacated | Kind::Basis) => None,
+            _ if matches!(self.kind, Kind::Vacated | Kind::Basis | Kind::Identities) => None,
             Value::Blob(bytes) => Deleted::decode(schema, bytes),
             Value::Text(json) => super::legacy::from_json(schema, self, json),
             Value::Null | Value::Integer(_) | Value::Real(_) => None,
         }
+    }
+
+    /// The row and the parents that its [reversal](Self::reversal) at `now` means.
+    pub(crate) fn identity(
+        &self,
+        tables: Tables<'_>,
+        now: Position,
+        reversal: &RowChange,
+    ) -> Result<Identity> {
+        let deleted = self.deleted(tables.catalog().schema());
+        let (place, before) = ((self.home(), now), self.origin.position);
+        (deleted.and_then(|it| it.identity)).map_or_else(
+            || tables.identity_before(place, reversal, before, &BTreeSet::new()),
+            Ok,
+        )
     }
 
     /// For a record of a row: whether it has bytes that the fold cannot have filed.
@@ -347,5 +374,19 @@ impl<'a> Tables<'a> {
     ) -> Result<Option<(&'a Table, Row)>> {
         let change = record.reversal(*self, at)?.ok().flatten();
         Ok(change.and_then(|it| self.row_changed_by(record.home(), at, &it)))
+    }
+
+    /// The same, with the row's identity.
+    pub(crate) fn named_row_of_record(
+        &self,
+        record: &Record,
+        at: Position,
+    ) -> Result<Option<(&'a Table, Row, crate::Identity)>> {
+        let Ok(Some(change)) = record.reversal(*self, at)? else {
+            return Ok(None);
+        };
+        let identity = record.identity(*self, at, &change)?;
+        let found = self.row_changed_by(record.home(), at, &change);
+        Ok(found.map(|(table, row)| (table, row, identity)))
     }
 }

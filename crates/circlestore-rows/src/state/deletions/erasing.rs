@@ -59,7 +59,8 @@ impl Filing<'_> {
             && record.is_state
             && let Some((table, row)) = tables.row_of_record(record, at)?
         {
-            let converted = record.holding(tables, record.kind, &Deleted::row(table, at, &row));
+            let converted = Deleted::row(table, at, &row).named(deleted.identity);
+            let converted = record.holding(tables, record.kind, &converted);
             return self.replace(record, &converted);
         }
         let stays_as_left = Record {

@@ -9,7 +9,7 @@
 //! - a [missed](super::missed) delete, while a conflict has its row, or a restore would bring that back;
 //! - a large parent, while there are conflicts that need it.
 //!
-//! So is the [basis](super::basis) of conflicts, in any audience.
+//! So are the [basis](super::basis) and the [identities](super::identities) of conflicts, in any audience.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -85,12 +85,14 @@ impl Tables<'_> {
     ) -> Result<BTreeSet<u32>> {
         let tables = *self;
         let mut lasting = BTreeSet::new();
-        let may_last = "(change = 'basis' OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
+        let may_last = "(change IN ('basis', 'identities') OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
         for record in tables.unused_records(audience, position, may_last) {
             let record = record?;
             let lasts = match record.kind {
                 Kind::Update => tables.is_still_nulled(&record, now)?,
-                Kind::Parent | Kind::Basis => tables.has_conflicts_at(audience, position)?,
+                Kind::Parent | Kind::Basis | Kind::Identities => {
+                    tables.has_conflicts_at(audience, position)?
+                }
                 _ => match missed {
                     Some(known) => known,
                     None => missed.insert(tables.missed_that_matter(audience, now)?),
@@ -164,14 +166,13 @@ impl Filing<'_> {
         let (tables, audience, now) = (self.tables, self.audience, self.at);
         let through = through.min(Position(now.0.saturating_sub(1)));
         let (mut missed, mut has_changed_state) = (None, false);
-        let mut forgotten = BTreeMap::new();
         for position in tables.writes_kept_from(audience, through)? {
             let lasting = tables.lasting_records(audience, (position, now), &mut missed)?;
             for record in tables.records(audience, position, &ALL) {
                 let record = record?;
                 has_changed_state |= record.is_state;
                 self.remove(&record)?;
-                forgotten.extend(self.remember_key(&record)?);
+                self.remember_key(&record)?;
                 if !lasting.is_empty() {
                     let kept = match lasting.contains(&record.ordinal) {
                         true => record,
@@ -185,7 +186,6 @@ impl Filing<'_> {
                 }
             }
         }
-        tables.keep_awaited_rows(audience, forgotten)?;
         match has_changed_state {
             true => self.set_mark(through),
             false => Ok(()),
@@ -210,7 +210,10 @@ impl Filing<'_> {
     fn set_mark(&mut self, through: Position) -> Result<()> {
         let old = self.tables.mark(self.audience)?;
         old.iter().try_for_each(|it| self.remove(it))?;
-        self.forget_dropped_keys(old.map_or(Position::START, |it| it.kept_from), through)?;
+        // From format 9 holders never change, so no delta checkpoint has to tell of one that has gone.
+        if !self.tables.rules_at(self.at)?.rows_have_identities {
+            self.forget_dropped_keys(old.map_or(Position::START, |it| it.kept_from), through)?;
+        }
         self.insert(&Record {
             audience: self.audience,
             origin: Origin::of_migration(MARK.0),

@@ -13,7 +13,7 @@ use circlestore_protocol::{Audience, Position};
 
 use super::{ALL, Deleted, Filing, Kind, Record};
 use crate::{
-    Result,
+    Identity, Result,
     key::Key,
     schema::{LATEST, OnDelete, Roles, Table},
     state::{
@@ -29,6 +29,7 @@ struct SetAside<'a> {
     ordinal: u32,
     table: &'a Table,
     row: Row,
+    identity: Option<Identity>,
 }
 
 impl SetAside<'_> {
@@ -145,9 +146,15 @@ impl<'a> Tables<'a> {
         }
         let (catalog, mut all) = (self.catalog(), Vec::new());
         for by in missed {
-            let roles = by.deleted(catalog.schema()).and_then(|it| it.roles);
+            let (roles, meant) = (by.deleted(catalog.schema()))
+                .map(|it| (it.roles, it.identity.and_then(|it| it.born)))
+                .unwrap_or_default();
             let named = self.row_of_record(&by, now)?;
             let mut due = Vec::from_iter(named.map(|(table, row)| Key::primary(table, &row)));
+            due.retain(|key| {
+                let born = rows.get(key).and_then(|it| it.identity.as_ref()?.born);
+                born.zip(meant).is_none_or(|(born, meant)| born == meant)
+            });
             // As in a table, a row stays if its cascade would take one that the author may not delete.
             let mut reached = BTreeSet::new();
             let mut is_allowed = true;
@@ -178,6 +185,7 @@ impl<'a> Tables<'a> {
             ordinal: conflict.ordinal,
             table,
             row,
+            identity: conflict.recorded_identity().map(|it| it.identity.clone()),
         }))
     }
 }
@@ -193,7 +201,9 @@ impl Filing<'_> {
         let now = self.at;
         for Taken { by, rows } in self.tables.taken_from(self.audience, at, now)? {
             let left_out = rows.iter().filter(|it| by.is_state || !names(it.ordinal));
-            let deleted = left_out.map(|it| (Kind::Delete, Deleted::row(it.table, now, &it.row)));
+            let deleted =
+                left_out.map(|it| Deleted::row(it.table, now, &it.row).named(it.identity.clone()));
+            let deleted = deleted.map(|it| (Kind::Delete, it));
             self.file_beside(&by, deleted)?;
             self.replace(&by, &by.emptied(Kind::Spent))?;
         }

@@ -10,29 +10,27 @@
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `missed` | deletes of rows that were already set aside |
-//! | `vacated` | the keys that rows have left, and whether a row that takes one is the same |
-//! | `awaited` | forgotten rows that a restore or an undo must still recognise |
+//! | `identities` | the rows that conflicts mean |
 //! | `rekeyed` | which rows a part gives other keys |
 //! | `basis` | conflicts whose keys are older than their position |
 //! | `superseding` | nulled references that a later write has cleared |
 //! | `erasing` | what a migration's drops do to records |
 //! | `forgetting` | the end of the retention |
 //! | `carrying` | records in checkpoints |
-//! | `legacy` | deletes from before format 7, whose records are no state |
+//! | `legacy` | deletes from before format 7, whose records are no state, and the keys that rows left in format 8 |
 //! | `spelled_out` | what keeps those from being undone twice |
 
-mod awaited;
 pub(crate) mod basis;
 pub(crate) mod carrying;
 pub(crate) mod content;
 mod erasing;
 pub(crate) mod forgetting;
+mod identities;
 pub(crate) mod legacy;
 pub(crate) mod missed;
 mod rekeyed;
 pub(crate) mod spelled_out;
 pub(crate) mod superseding;
-pub(crate) mod vacated;
 
 use std::{collections::BTreeSet, ops::Range};
 
@@ -265,12 +263,6 @@ pub(crate) struct Records<'a> {
 }
 
 impl Records<'_> {
-    /// Passes over those from before this position.
-    pub(crate) fn since(mut self, position: Position) -> Self {
-        self.next.0 = sql(position);
-        self
-    }
-
     /// Passes over those of the first position that come before this ordinal.
     pub(crate) fn starting_at(mut self, ordinal: u32) -> Self {
         self.next.1 = ordinal.into();
@@ -320,7 +312,7 @@ impl<'a> Tables<'a> {
         position: Position,
         ordinals: &Range<u32>,
     ) -> Records<'a> {
-        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten', 'vacated', 'basis')";
+        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten', 'vacated', 'basis', 'identities')";
         Records {
             select: self.records_where(audience, free).select,
             ..self.records(audience, position, ordinals)

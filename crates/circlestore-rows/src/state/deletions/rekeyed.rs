@@ -1,10 +1,8 @@
 //! Which rows a part gives other primary keys.
 
-use std::collections::BTreeMap;
-
 use circlestore_protocol::{Audience, Position};
 
-use crate::{OpenedPart, RowChange, key::Key, schema::LATEST, state::tables::Tables};
+use crate::{OpenedPart, RowChange, key::Key, state::tables::Tables};
 
 impl Tables<'_> {
     /// The keys that the part deletes, each with the key under which it says that it writes their row.
@@ -27,24 +25,6 @@ impl Tables<'_> {
             .rekeyed
             .iter()
             .filter_map(keys)
-            .collect()
-    }
-
-    /// The old and the new key of each row whose key an undecided part updates.
-    pub(crate) fn keys_updated_by(
-        &self,
-        audience: Audience,
-        part: &OpenedPart,
-    ) -> BTreeMap<Key, Key> {
-        let handovers = part.terms.additions.handovers.rows.iter().filter_map(|it| {
-            let [from, to] = [&it.from, &it.to].map(|key| {
-                let (table, key) = (it.table, key.clone());
-                self.key_changed_by(audience, LATEST, &RowChange::Delete { table, key })
-            });
-            from.zip(to)
-        });
-        handovers
-            .chain(self.keys_left_by(audience, LATEST, part))
             .collect()
     }
 

@@ -1,4 +1,5 @@
-//! What only a log of format 5 or 6 needs. It is frozen, since such a log must replay to the rows that its readers have.
+//! What only a log of an earlier format needs. It is frozen, since such a log must replay to the rows that its readers have.
 
+pub(crate) mod holders;
 mod kept;
 pub(crate) mod translation;

@@ -283,7 +283,7 @@ fn a_list_is_restored_by_a_device_that_returns_after_the_log_has_been_trimmed() 
             .stage
             .device(EVE)
             .restore_voided_rows(Audience::Store)?;
-        assert_eq!(restored.left, 0, "it has nothing to compare with");
+        assert_eq!(restored.left, Some(0), "it has nothing to compare with");
         Ok(())
     });
 }

@@ -23,7 +23,7 @@ const NONE: [&str; 0] = [];
 
 fn restore_all(stage: &mut Stage, device: &Device, audience: Audience) {
     stage.sync(&[device]);
-    assert_eq!(device.restore_voided_rows(audience).unwrap().left, 0);
+    assert_eq!(device.restore_voided_rows(audience).unwrap().left, Some(0));
     stage.sync(&[device, &stage.ada.clone()]);
 }
 
@@ -124,7 +124,7 @@ fn what_a_restore_has_left_out_or_never_read_still_comes_back_with_its_author() 
         });
     run(&cleo, "UPDATE bed SET number = 4 WHERE number = 3");
     stage.sync(&[&ben]);
-    assert_eq!(ben.restore_voided_rows(store).unwrap().left, 1);
+    assert_eq!(ben.restore_voided_rows(store).unwrap().left, Some(1));
     stage.sync(&[&ben, &cleo, &ada]);
     assert_eq!(texts(&ada, "SELECT id FROM remark"), ["r"]);
     assert_eq!(texts(&ada, BEDS), ["m4"]);
@@ -164,14 +164,14 @@ fn two_devices_restore_one_change_once_although_its_row_gets_its_old_value_back(
             stage.sync(&[&phone]);
             assert_eq!(texts(&phone, LISTED), ["p update"]);
             if is_offline {
-                assert_eq!(phone.restore_voided_rows(audience).unwrap().left, 0);
+                assert_eq!(phone.restore_voided_rows(audience).unwrap().left, Some(0));
             }
             restore_all(&mut stage, &ben, audience);
             run(&ada, &update(later));
             stage.sync(&[&ada, &phone]);
 
             let again = phone.restore_voided_rows(audience).unwrap();
-            assert_eq!((again.writes, again.left), (vec![], 0));
+            assert_eq!((again.writes, again.left), (vec![], Some(0)));
             stage.sync(&[&phone, &ada]);
             assert_eq!(texts(&ada, ITEMS)[0], "p 0 0 100");
         }

@@ -80,14 +80,28 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** The rows of `circlestore_conflicts`: what lost or was set aside and is not resolved yet, oldest first. */
     suspend fun conflicts(): List<Row> = dispatched { core.conflictValues().toRows() }
 
-    /** Makes the lost changes of [write] again and puts back the rows that it set aside. Returns the outbox id. */
-    suspend fun restoreConflicts(write: String, audience: String? = null): String = dispatched {
-        core.restoreConflicts(write, audience)
+    /**
+     * Makes the lost changes of [write] again and puts back the rows that it set aside. Returns the outbox id.
+     * With [ontoPresentRows] it reaches whichever rows have its keys now.
+     */
+    suspend fun restoreConflicts(
+        write: String,
+        audience: String? = null,
+        ontoPresentRows: Boolean = false,
+    ): String = dispatched {
+        core.restoreConflicts(write, audience, ontoPresentRows)
     }
 
-    /** Brings back what [write] deleted in the last week, with its cascades and its nulled references. */
-    suspend fun undoDelete(write: String, audience: String? = null): Undone = dispatched {
-        core.undoDelete(write, audience)
+    /**
+     * Brings back what [write] deleted in the last week, with its cascades and its nulled references.
+     * With [ontoPresentRows], whichever row has a deleted one's key gets its children and references.
+     */
+    suspend fun undoDelete(
+        write: String,
+        audience: String? = null,
+        ontoPresentRows: Boolean = false,
+    ): Undone = dispatched {
+        core.undoDelete(write, audience, ontoPresentRows)
     }
 
     /** Takes the conflicts of [write] away for every reader. Returns the outbox id. */

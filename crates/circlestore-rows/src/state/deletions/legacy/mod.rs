@@ -4,6 +4,8 @@
 //! They are kept and forgotten with the others, outside the digest. An undo spells their rows out, as plain inserts
 //! and updates. An earlier library kept them as JSON, which is still read.
 
+pub(crate) mod vacated;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
@@ -38,6 +40,7 @@ pub(super) fn from_json(schema: &Schema, record: &Record, json: &str) -> Option<
         as_of,
         values,
         defaults: Vec::new(),
+        identity: None,
         roles: is_judged.then_some((true, true)),
     })
 }

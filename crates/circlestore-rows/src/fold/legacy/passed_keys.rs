@@ -1,4 +1,4 @@
-//! Parts that name a key which has passed to another row since their authors looked.
+//! In a log of format 8: parts that name a key which has passed to another row since their authors looked.
 //!
 //! The row that such an author meant is no longer there. So the part is folded just as if nothing had the key: its update
 //! is kept as `RowDeleted`, its delete does nothing, and its reference finds no parent. But if one write has deleted her row and
@@ -8,18 +8,19 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position, WriteId};
 
-use super::{Fold, merge::RowMerge, verdict};
+use crate::fold::{Fold, merge::RowMerge, verdict};
 use crate::{
     Loss, OpenedPart, Result, RowChange,
     key::Key,
-    schema::LATEST,
-    state::{deletions::vacated::KeyHistory, holders::Holder, parents::parents_named},
+    state::{
+        deletions::legacy::vacated::KeyHistory, legacy::holders::Holder, parents::parents_named,
+    },
 };
 
 impl Fold<'_> {
     /// If a key of the audience `home` names another row than it did for an author who had `seen` these writes: a position
     /// just before which it named hers. That is the log's start if nothing tells, and no key's row then counts as hers.
-    pub(super) fn passed_unseen(
+    pub(in crate::fold) fn passed_unseen(
         &self,
         seen: &BTreeSet<WriteId>,
         (audience, home): (Audience, Audience),
@@ -33,11 +34,7 @@ impl Fold<'_> {
         let Some(holder) = holder.filter(is_unseen) else {
             return Ok(None);
         };
-        // If that row has left, any that is shown under the key is an undecided write's.
         let history = KeyHistory::new(self.tables, home);
-        if self.position == LATEST && history.has_left(key.into(), &holder)? {
-            return Ok(None);
-        }
         // A circle may be folded after the store has forgotten its records, so it must do without those.
         let departure = match home == audience {
             true => history.departure_seen(key.into(), seen)?,
@@ -54,7 +51,7 @@ impl Fold<'_> {
     }
 
     /// The earliest such position, among all the rows and parents that a part names.
-    pub(super) fn first_passed_unseen(
+    pub(in crate::fold) fn first_passed_unseen(
         &self,
         audience: Audience,
         part: &OpenedPart,
@@ -82,8 +79,11 @@ impl Fold<'_> {
 impl RowMerge<'_> {
     /// For a part that has missed the passing of this key in its own audience. An undo or a restore may name a row whose
     /// reference is to be nulled so. And a circle's part of a spanning write has no guard if it only updates, so it may not lose.
-    pub(super) fn refuse_if_replaced(&self, key: &Key) -> Result<()> {
-        if !self.is_an_edit || self.fold.orphan_rule && self.audience != Audience::Store {
+    pub(in crate::fold) fn refuse_if_replaced(&self, key: &Key) -> Result<()> {
+        if self.naming.is_some()
+            || !self.is_an_edit
+            || self.fold.orphan_rule && self.audience != Audience::Store
+        {
             return Ok(());
         }
         let history = KeyHistory::new(self.fold.tables, self.audience);

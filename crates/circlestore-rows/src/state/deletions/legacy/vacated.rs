@@ -1,9 +1,9 @@
-//! The keys that rows have left, and whether a row that comes to such a key is the same one.
+//! For a log of format 8: the keys that rows have left, and whether a row that comes to such a key is the same one.
 //!
 //! The fold files a record for each key that a row leaves, however it does so: by a delete, a move, a new key, a migration
 //! or by being set aside. A row that then comes to the key is the same row if an undo or a restore of that write brings it,
 //! if it has just the values and the parents that it left with, or if it comes back from the keys that it went to. Any other makes the key
-//! [pass](crate::state::holders).
+//! [pass](crate::state::legacy::holders).
 //!
 //! A write can wait for longer than the retention. So when a record is forgotten, its key gets a [holder](Holder::of_forgotten)
 //! with none of the row's values. A row's own UUID gets none, since no other row takes that by chance.
@@ -12,16 +12,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, WriteId};
 
-use super::{Filing, Kind, Record, table_for};
+use crate::state::deletions::{Filing, Kind, Record, table_for};
 use crate::{
     OpenedPart, Result, Value, WritePurpose,
-    key::Key,
+    key::{Key, ShortHash},
     schema::{Reference, Table},
     state::{
         catalog::{Catalog, ReferencedKey},
         conflicts::Origin,
         edit::RowEdit,
-        holders::{Holder, KeySource, ShortHash},
+        legacy::holders::{Holder, KeySource},
         reference_history::{EVENTS_IN_A_PAGE, HistoryPage, ReferenceHistory},
         tables::Tables,
     },
@@ -52,11 +52,6 @@ pub(crate) struct Vacated {
 }
 
 impl Vacated {
-    /// The write that had passed the key to its row, if that was not the key's first.
-    pub(crate) fn passed_by(&self) -> Option<WriteId> {
-        Some(self.came_by[0]).filter(|it| *it != WriteId::default())
-    }
-
     /// They sort by key, and then by position.
     fn encode(&self, key: ShortHash) -> Vec<u8> {
         let [at, since] = [self.at, self.since].map(|it| it.0.to_be_bytes());
@@ -317,8 +312,9 @@ impl<'a> KeyHistory<'a> {
 
     /// Some of the key's records from a position on. `order` ends an `ORDER BY` clause.
     fn filed(&self, key: ShortHash, from: Position, order: &str) -> Result<Vec<Vacated>> {
+        // With bare parameters SQLite would compile it again for each value, because of the partial indexes.
         let mut select = self.tables.connection().prepare_cached(&format!(
-            "SELECT content FROM {} WHERE audience = ? AND change = 'vacated' AND content BETWEEN ? AND ? \
+            "SELECT content FROM {} WHERE audience = +? AND change = 'vacated' AND content BETWEEN +? AND +? \
              ORDER BY content {order}",
             table_for(self.audience)
         ))?;
@@ -355,22 +351,6 @@ impl<'a> KeyHistory<'a> {
         };
         let latest = self.filed(key, Position::START, &format!("DESC LIMIT {TRACED}"))?;
         Ok(latest.into_iter().find(is_hers))
-    }
-
-    /// Whether the row that last came to the key is known to have left it.
-    pub(crate) fn has_left(&self, key: ShortHash, holder: &Holder) -> Result<bool> {
-        Ok((self.first_vacated(key, holder.arrived_at.next())?).is_some())
-    }
-
-    /// Whether a row of the added entries leaves a key that has passed, or comes to one.
-    pub(crate) fn concerns_a_passed_key(&self) -> Result<bool> {
-        let left = self.vacated.iter().flatten().map(|it| &it.0);
-        for &key in left.chain(self.holders.keys()) {
-            if self.holder(key)?.is_some_and(|it| it.has_passed()) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
     }
 
     /// Adds one entry.
@@ -490,9 +470,9 @@ impl<'a> KeyHistory<'a> {
             return Ok(Some(undone));
         }
         // A migration leaves no trace to compare. A restore names the write that had brought its row, unless the key has had no other.
-        let is_named = |it: &Vacated| {
-            it.passed_by()
-                .map_or(vacated.len() == 1, |it| moves.seen.contains(&it))
+        let is_named = |it: &Vacated| match it.came_by[0] == WriteId::default() {
+            true => vacated.len() == 1,
+            false => moves.seen.contains(&it.came_by[0]),
         };
         let by_a_migration =
             (vacated.iter()).find(|it| it.trace == ShortHash::default() && is_named(it));
@@ -516,53 +496,29 @@ impl<'a> KeyHistory<'a> {
     }
 }
 
-impl Tables<'_> {
-    /// How many rows the store has forgotten of those that left it at this position, and lacks. Those under a UUID leave no trace.
-    pub(crate) fn count_forgotten(&self, position: Position) -> Result<usize> {
-        let mut gone = BTreeMap::<_, BTreeSet<_>>::new();
-        self.scan_holders(Audience::Store, |key, holder| {
-            if holder.forgotten_departure() == Some(position) {
-                gone.entry(holder.source()).or_default().insert(key);
-            }
-            true
-        })?;
-        let mut count = 0;
-        for table in (self.catalog().schema().tables.iter()).filter(|it| it.past.dropped.is_none())
-        {
-            let source = (table.primary_key.last()).map(|it| KeySource::new(table.id, it.column));
-            if let Some(mut keys) = source.and_then(|it| gone.remove(&it)) {
-                self.scan(table, Audience::Store, |row| {
-                    keys.remove(&(&Key::primary(table, &row)).into());
-                })?;
-                count += keys.len();
-            }
-        }
-        Ok(count)
-    }
-}
-
 impl Filing<'_> {
-    /// Keeps what later writes need of a record that is being forgotten. If it does, it returns the key and its row's trace.
-    pub(super) fn remember_key(
-        &mut self,
-        record: &Record,
-    ) -> Result<Option<(ShortHash, ShortHash)>> {
+    /// Keeps what later writes need of a record that is being forgotten.
+    pub(in crate::state::deletions) fn remember_key(&mut self, record: &Record) -> Result<()> {
         if let (Kind::Vacated, Value::Blob(bytes)) = (record.kind, &record.content)
             && let Some((key, vacated)) = Vacated::decode(bytes)
             && let Some(source) = vacated.source
+            && !self.tables.rules_at(self.at)?.rows_have_identities
             && (self.tables.holder(self.audience, key)?)
                 .is_none_or(|it| it.forgotten_departure().is_some())
         {
             let holder = Holder::of_forgotten(source, vacated.at, self.at);
             let revision = self.tables.set_holder(self.audience, key, Some(&holder))?;
             self.digest.follow_version(&revision);
-            return Ok(Some((key, vacated.trace)));
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Erases that again, for the keys whose table or column was dropped after one position and `through` another.
-    pub(super) fn forget_dropped_keys(&mut self, after: Position, through: Position) -> Result<()> {
+    pub(in crate::state::deletions) fn forget_dropped_keys(
+        &mut self,
+        after: Position,
+        through: Position,
+    ) -> Result<()> {
         let schema = self.tables.catalog().installed_schema();
         let mut dropped = BTreeSet::new();
         for table in schema.into_iter().flat_map(|it| &it.tables) {

@@ -1,25 +1,24 @@
-//! Which row has a key, for the keys that more than one row has had.
+//! Which row had a key in format 8, for the keys that more than one row had had.
 //!
-//! A write names rows by their primary keys, and parents by their referenced values. Both are called keys here. Once a key has
-//! passed to another row, it has a [`Holder`], and a part reaches the new row only if it [names](crate::Additions::seen)
-//! the write that put it there. [`vacated`](super::deletions::vacated) decides when a key has passed.
+//! Once a key had passed to another row it got a [`Holder`], and a part reached the new row only if it
+//! [named](crate::Additions::seen) the write that put it there. [`vacated`](crate::state::deletions::legacy::vacated) decided when a
+//! key had passed. From format 9 no key gets one, and the last holder only gives an older row its [`Born`](crate::Born).
 //!
-//! Holders are kept as the [versions](super::versions) of a table that does not exist, under hashes of their keys. That
-//! makes them state: they are in the digest, and in checkpoints. They outlast the retention.
+//! Holders are kept as the [versions](crate::state::versions) of a table that does not exist, under hashes of their keys.
 
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
-use super::{
+use crate::state::{
     reference_history::{HistoryPage, ReferenceHistory},
     tables::Tables,
     versions::{Revision, Version, Versioned, Versions},
 };
 use crate::{
     Result,
-    key::Key,
+    key::{Key, ShortHash},
     order::SortKey,
     schema::{ColumnId, TableId},
 };
@@ -27,21 +26,10 @@ use crate::{
 /// The table under which holders are kept. It sorts after every real one.
 pub(crate) const TABLE: TableId = TableId(u16::MAX);
 
-/// A short hash of a key, or of a row's values.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct ShortHash(pub(crate) [u8; 8]);
-
-impl ShortHash {
-    pub(crate) fn of(bytes: &[u8]) -> Self {
-        let hash = blake3::hash(bytes);
-        Self(std::array::from_fn(|index| hash.as_bytes()[index]))
-    }
-
-    fn record(self, audience: Audience) -> Versioned {
-        Versioned {
-            key: SortKey::from_bytes(self.0.to_vec()),
-            ..start(audience)
-        }
+fn record_of(key: ShortHash, audience: Audience) -> Versioned {
+    Versioned {
+        key: SortKey::from_bytes(key.0.to_vec()),
+        ..start(audience)
     }
 }
 
@@ -150,7 +138,7 @@ impl Holder {
 
 impl Tables<'_> {
     pub(crate) fn holder(&self, audience: Audience, key: ShortHash) -> Result<Option<Holder>> {
-        let version = Versions(self.connection()).get(&key.record(audience))?;
+        let version = Versions(self.connection()).get(&record_of(key, audience))?;
         Ok(version.as_ref().map(Holder::of))
     }
 
@@ -193,7 +181,7 @@ impl Tables<'_> {
         key: ShortHash,
         holder: Option<&Holder>,
     ) -> Result<Revision> {
-        let (row, versions) = (key.record(audience), Versions(self.connection()));
+        let (row, versions) = (record_of(key, audience), Versions(self.connection()));
         let (old, new) = (versions.get(&row)?, holder.map(Holder::as_version));
         versions.set(&row, new.as_ref())?;
         Ok(Revision { row, old, new })
