@@ -30,9 +30,9 @@ use crate::{
     schema::{LATEST, OnDelete, Table},
     state::{
         catalog::Catalog,
+        conflicts,
         deletions::{self, Kind, Record},
         edit::RowEdit,
-        sql,
         tables::Tables,
     },
     value::{Row, memory_of},
@@ -108,6 +108,8 @@ pub struct Undeleting {
     is_admin: bool,
     others: OtherRows,
     is_forgotten_in_the_store: bool,
+    /// How many rows were set aside in each audience when it began.
+    set_aside: BTreeMap<Audience, usize>,
 }
 
 impl Undeleting {
@@ -292,9 +294,16 @@ impl<'a> UndoPlanner<'a> {
         let is_forgotten_in_the_store = only.is_none_or(|it| it == Audience::Store)
             && !audiences.contains(&Audience::Store)
             && self.tables.has_forgotten(Audience::Store, position)?;
+        // An earlier undo may have filed what is left of a circle's conflicts at its own position.
+        audiences.extend(deletions::circles_reached_by(
+            self.tables.connection(),
+            write,
+        )?);
         audiences.retain(|it| only.is_none_or(|only| only == *it));
         let audiences = Vec::from_iter(audiences);
+        let count = |&it| Ok((it, self.count_set_aside(write, it)?));
         Ok(Undeleting {
+            set_aside: audiences.iter().map(count).collect::<Result<_>>()?,
             others: OtherRows::at(self.tables, (position, &audiences), onto)?,
             is_forgotten_in_the_store,
             write,
@@ -392,7 +401,9 @@ impl<'a> UndoPlanner<'a> {
         undo: &Undeleting,
         audience: Audience,
     ) -> Result<Option<Draft>> {
-        if self.count_set_aside(undo, audience)? == 0 {
+        // If some have come back with the store's rows, the log will have moved the others by the time that this got there.
+        let set_aside = self.count_set_aside(undo.write, audience)?;
+        if set_aside == 0 || undo.set_aside.get(&audience) != Some(&set_aside) {
             return Ok(None);
         }
         match ConflictResolver::new(self.tables).draft_return(
@@ -447,7 +458,7 @@ impl<'a> UndoPlanner<'a> {
     /// How many of the audience's rows are still gone, or still have a nulled reference.
     pub fn count_still_deleted(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
         let missing = self.missing(undo, audience, WHOLE)?;
-        let in_conflicts = self.count_set_aside(undo, audience)?;
+        let in_conflicts = self.count_set_aside(undo.write, audience)?;
         Ok(missing.rows.len() + missing.references.len() + missing.out_of_reach + in_conflicts)
     }
 
@@ -459,18 +470,21 @@ impl<'a> UndoPlanner<'a> {
         audience: Audience,
         draft: &Draft,
     ) -> Result<usize> {
-        let mut kept = self.tables.kept(audience, undo.position, &deletions::ALL)?;
+        let position = conflicts::position_of(self.tables.connection(), audience, undo.write)?;
+        let mut kept =
+            self.tables
+                .kept(audience, position.unwrap_or(undo.position), &deletions::ALL)?;
         self.tables.leave_out_deleted_since(&mut kept)?;
         let carried_over = &draft.parts[&audience].terms.additions.carried_over;
         kept.retain(|it| it.is_set_aside() && carried_over.binary_search(&it.ordinal).is_err());
-        Ok(self.count_set_aside(undo, audience)? - kept.len())
+        Ok(self.count_set_aside(undo.write, audience)? - kept.len())
     }
 
-    fn count_set_aside(&self, undo: &Undeleting, audience: Audience) -> Result<usize> {
+    fn count_set_aside(&self, write: WriteId, audience: Audience) -> Result<usize> {
         let mut select = self.tables.connection().prepare_cached(
-            "SELECT count(*) FROM circlestore_conflicts WHERE audience = ? AND position = ? AND error = 'ParentDeleted'",
+            "SELECT count(*) FROM circlestore_conflicts WHERE audience = ? AND write = ? AND error = 'ParentDeleted'",
         )?;
-        let place = (audience.to_string(), sql(undo.position));
+        let place = (audience.to_string(), write.to_string());
         Ok(select.query_one(place, |row| row.get::<_, u32>(0))? as usize)
     }
 

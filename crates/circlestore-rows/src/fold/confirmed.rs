@@ -44,6 +44,11 @@ impl Folding<'_> {
         let mut deaths = Vec::new();
         if let Some(part) = parts.remove(&Audience::Store) {
             let decided = confirmed.decide(write, Audience::Store, part, false, &[])?;
+            if let Ok(merged) = &decided
+                && let Some(delete) = confirmed.fold.delete_undone_by(write, merged)?
+            {
+                confirmed.return_to_circles(delete)?;
+            }
             verdicts.0.insert(
                 Audience::Store,
                 decided.map(|merged| deaths = merged.deaths).err(),
@@ -320,7 +325,7 @@ impl Confirmed<'_> {
         self.record_revised(audience, effect.merged).map(drop)
     }
 
-    fn resolve(&mut self, audience: Audience, positions: &[Position]) -> Result<()> {
+    pub(super) fn resolve(&mut self, audience: Audience, positions: &[Position]) -> Result<()> {
         for &position in positions {
             let rows = self.fold.tables.take_conflicts(audience, position)?;
             self.note_resolved(audience, position, &rows)?;

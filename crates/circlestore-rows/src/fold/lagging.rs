@@ -14,6 +14,7 @@ use crate::{
     Error, Result, Verdicts,
     state::{
         conflicts::Origin,
+        deletions,
         lost::Lost,
         position_at,
         reference_history::{self, ReferenceHistory},
@@ -215,7 +216,7 @@ impl Folding<'_> {
         Ok(replay)
     }
 
-    /// Follows the store's deaths and migrations, in their order.
+    /// Follows the store's deaths, undos and migrations, in their order.
     fn follow_store(
         &mut self,
         circle: CircleId,
@@ -228,10 +229,31 @@ impl Folding<'_> {
             .schema()
             .migrations_between(replay.position, until)
         {
-            self.follow_deaths(circle, replay, Position(migration.0 - 1))?;
+            self.follow_writes(circle, replay, Position(migration.0 - 1))?;
             self.follow_migration(circle, migration, true)?;
             // The circle's rows may now be in other tables, and have other references.
             (replay.agenda, replay.position) = (None, migration);
+        }
+        self.follow_writes(circle, replay, until)
+    }
+
+    fn follow_writes(
+        &mut self,
+        circle: CircleId,
+        replay: &mut Replay,
+        until: Position,
+    ) -> Result<()> {
+        while let Some(position) = (self.lives.next_undo(replay.position)).filter(|&it| it <= until)
+        {
+            self.follow_deaths(circle, replay, position)?;
+            let connection = self.tables.connection();
+            let (undo, delete) = (ReferenceHistory(connection).undo_at(position)?)
+                .ok_or(Error::Damaged("reference_history"))?;
+            if deletions::has_reached(connection, circle.into(), delete.write)? {
+                self.behind(undo, false).return_to(circle.into(), delete)?;
+                // The rows that are back reference values whose deaths it does not have.
+                replay.agenda = None;
+            }
         }
         self.follow_deaths(circle, replay, until)
     }

@@ -14,7 +14,7 @@
 //!
 //! `confirmed`, `tentative` and `lagging` differ only in what is recorded, and in where the store
 //! stands. `footprint` lets a write be folded beneath undecided ones, and `undo` records what those
-//! did. A migration is a step of the fold too, in `rewriting` and `erasure`.
+//! did. A migration is a step of the fold too, in `rewriting` and `erasure`. So is a circle's `returning` after an undo in the store.
 
 mod agenda;
 mod appending;
@@ -39,6 +39,7 @@ mod reparenting;
 mod replacements;
 
 mod restored;
+mod returning;
 mod rewriting;
 mod row_size;
 mod shape;
@@ -315,11 +316,23 @@ impl<'a> Fold<'a> {
         store_deaths: &[Gone],
     ) -> Result<Merged> {
         let part = &*self.under_this_schema(audience, part)?;
+        self.write_merged(audience, part, |reach| {
+            self.merge(audience, part, store_deaths, reach)
+        })
+    }
+
+    /// Writes what `merge` makes of the rows, or nothing.
+    fn write_merged(
+        &self,
+        audience: Audience,
+        part: &OpenedPart,
+        merge: impl Fn(&Reach) -> Result<Merged>,
+    ) -> Result<Merged> {
         // What it will read is known only once it has read it. Each repeat follows the removal of
         // at least one later write, so the loop ends.
         loop {
             let reach = Reach::of(part);
-            let merged = verdict(self.merge(audience, part, store_deaths, &reach))?;
+            let merged = verdict(merge(&reach))?;
             if let Ok(merged) = &merged {
                 self.note_edits(&merged.edits);
             }
@@ -387,6 +400,11 @@ impl<'a> Fold<'a> {
         merge.check_values_taken_over(&part.terms.additions.handovers)?;
         merge.conflicts.extend(self.carried_over(audience, part)?);
         merge.permit_resolving(&part.terms)?;
+        self.finish(merge, part)
+    }
+
+    /// The merged rows, if each keeps the rules that SQLite does not check.
+    fn finish(&self, mut merge: RowMerge<'_>, part: &OpenedPart) -> Result<Merged> {
         let reasserted = merge.reasserted_references(part)?;
         let merged = Merged {
             reasserted,

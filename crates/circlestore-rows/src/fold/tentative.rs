@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, WriteId};
 
 use super::{
     Access, Fold, FoldInput, LaterWrites, ShownRows, Undo, depends_on, footprint::WriteFootprint,
-    undo::Effect, verdict,
+    merge::Merged, undo::Effect, verdict,
 };
 use crate::{
     Error, Loss, LossDetail, OpenedPart, Result, Verdicts,
@@ -101,7 +101,9 @@ impl Fold<'_> {
                     deaths.extend(effect.merged.deaths.iter().cloned());
                     undo.mark_undone(self.tables, audience, part)?;
                     undo.mark_cleared(self.tables, part, &effect)?;
+                    let undone = self.delete_undone_by(write, &effect.merged)?;
                     undo.push(effect);
+                    undone.map_or(Ok(()), |it| self.show_return(write.id, it, &mut undo))?;
                 }
                 Err(failure) => {
                     undo.take_off(self.tables)?;
@@ -134,17 +136,28 @@ impl Fold<'_> {
         part: &OpenedPart,
         store_deaths: &[Gone],
     ) -> Result<Effect> {
-        let (part, mut merged) = self.apply_as_far_as_it_can(audience, part, store_deaths)?;
-        let mut revisions = self
-            .tables
-            .revise(audience, (self.position, write), &merged.edits)?;
-        revisions.extend(self.record_borns(audience, &mut merged)?);
-        let mut effect = Effect::new(self, audience, &part, merged, revisions);
+        let (part, merged) = self.apply_as_far_as_it_can(audience, part, store_deaths)?;
+        let mut effect = self.effect_of(write, audience, &part, merged)?;
         for position in part.terms.purpose.resolved() {
             let rows = self.tables.take_conflicts(audience, position)?;
             effect.resolved.push((position, rows));
         }
         Ok(effect)
+    }
+
+    /// Follows the writing of a tentative part's rows.
+    pub(super) fn effect_of(
+        &self,
+        write: WriteId,
+        audience: Audience,
+        part: &OpenedPart,
+        mut merged: Merged,
+    ) -> Result<Effect> {
+        let mut revisions = self
+            .tables
+            .revise(audience, (self.position, write), &merged.edits)?;
+        revisions.extend(self.record_borns(audience, &mut merged)?);
+        Ok(Effect::new(self, audience, part, merged, revisions))
     }
 }
 

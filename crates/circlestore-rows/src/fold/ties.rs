@@ -27,7 +27,7 @@ pub(crate) fn is_tied_after(tables: Tables<'_>, circle: CircleId, cut: Position)
     let (mut born, mut deaths) = (HashSet::new(), BTreeSet::new());
     ReferenceHistory(tables.connection()).scan(cut, LATEST, |(position, _), page| match page {
         HistoryPage::Born(keys) => born.extend(keys),
-        HistoryPage::Died { .. } => deaths.extend([position]),
+        HistoryPage::Died { .. } | HistoryPage::Undone { .. } => deaths.extend([position]),
         HistoryPage::Remains(..)
         | HistoryPage::Reborn(_)
         | HistoryPage::Told(_)

@@ -72,10 +72,22 @@ impl Undo {
     ) -> Result<()> {
         if let WritePurpose::Undo(undone) = &part.terms.purpose {
             for ordinals in &undone.named {
-                tables.set_undoing(audience, (undone.position, ordinals), true)?;
-                (self.undone).push((audience, undone.position, ordinals.clone()));
+                self.mark_records(tables, audience, undone.position, ordinals.clone())?;
             }
         }
+        Ok(())
+    }
+
+    /// The same for these records.
+    pub(super) fn mark_records(
+        &mut self,
+        tables: Tables<'_>,
+        audience: Audience,
+        position: Position,
+        ordinals: Range<u32>,
+    ) -> Result<()> {
+        tables.set_undoing(audience, (position, &ordinals), true)?;
+        self.undone.push((audience, position, ordinals));
         Ok(())
     }
 

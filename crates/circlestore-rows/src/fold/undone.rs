@@ -82,7 +82,7 @@ impl Fold<'_> {
     }
 
     /// `None` if there is nothing left to do for the record.
-    fn reversed(&self, record: &Record) -> Result<Option<Reversed>> {
+    pub(super) fn reversed(&self, record: &Record) -> Result<Option<Reversed>> {
         if !matches!(record.kind, Kind::Delete | Kind::Update | Kind::Erased) {
             return Err(Loss::Malformed.because("an undo names a record that holds no row"));
         }

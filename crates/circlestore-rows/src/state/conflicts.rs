@@ -533,3 +533,27 @@ pub(crate) fn position_of(
     })?;
     Ok(found.next().transpose()?)
 }
+
+/// Where the rows are that a delete has set aside in a circle. An undo that brings back only some moves the others.
+pub(crate) fn position_of_set_aside(
+    connection: &Connection,
+    circle: Audience,
+    delete: Origin,
+) -> Result<Option<Position>> {
+    let select = "SELECT position FROM circlestore_conflicts WHERE audience = ? AND write = ? AND author = ? AND position >= ? \
+                  AND error = 'ParentDeleted' ORDER BY position LIMIT 1";
+    let Origin {
+        position,
+        write,
+        author,
+    } = delete;
+    let place = (
+        circle.to_string(),
+        write.to_string(),
+        author.to_string(),
+        super::sql(position),
+    );
+    let mut select = connection.prepare_cached(select)?;
+    let mut found = select.query_map(place, |row| super::position_at(row, 0))?;
+    Ok(found.next().transpose()?)
+}

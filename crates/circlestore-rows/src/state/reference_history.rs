@@ -54,6 +54,11 @@ pub(crate) enum HistoryPage {
     Succeeded(Vec<(ShortHash, Holder)>),
     /// The keys whose [`Names`] the write changes, each with what was [on record](super::born) before.
     Reborn(Vec<(ShortHash, Option<Names>)>),
+    /// The write is an undo that has brought back some of a delete's rows. Circles [follow it](crate::fold).
+    Undone {
+        by: (WriteId, UserId),
+        delete: (Position, WriteId, UserId),
+    },
 }
 
 impl HistoryPage {
@@ -80,7 +85,7 @@ impl HistoryPage {
                 Self::Reborn(keys) => keys.len() <= EVENTS_IN_A_PAGE,
                 Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
                 Self::Succeeded(former) => former.len() <= EVENTS_IN_A_PAGE,
-                Self::Told(_) => true,
+                Self::Told(_) | Self::Undone { .. } => true,
             })
     }
 
@@ -94,7 +99,11 @@ impl HistoryPage {
         match self {
             Self::Born(keys) => keys,
             Self::Died { gone, .. } => gone.iter().map(key).collect(),
-            Self::Remains(..) | Self::Told(_) | Self::Succeeded(_) | Self::Reborn(_) => Vec::new(),
+            Self::Remains(..)
+            | Self::Told(_)
+            | Self::Undone { .. }
+            | Self::Succeeded(_)
+            | Self::Reborn(_) => Vec::new(),
         }
     }
 }
@@ -291,6 +300,22 @@ impl ReferenceHistory<'_> {
             }
         })?;
         Ok(deaths)
+    }
+
+    /// The undo at `position`, and the delete that it undoes.
+    pub(crate) fn undo_at(&self, position: Position) -> Result<Option<(Origin, Origin)>> {
+        let origin = |(position, write, author)| Origin {
+            position,
+            write,
+            author,
+        };
+        let mut found = None;
+        self.scan_at(position, |page| {
+            if let HistoryPage::Undone { by, delete } = page {
+                found = Some((origin((position, by.0, by.1)), origin(delete)));
+            }
+        })?;
+        Ok(found)
     }
 
     fn link(&self, select: &str, params: impl Params) -> Result<Option<PageChain>> {

@@ -3,6 +3,8 @@
 //! All that one write left in one audience goes together, content and all. A note of that is kept
 //! only for as long as a delta checkpoint may have to pass it on, and is no part of the digest.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 
 use super::{
@@ -35,7 +37,26 @@ impl Tables<'_> {
             .collect()
     }
 
-    /// The same, for good. False if there were none.
+    /// The same for those with these ordinals. Only a tentative write leaves the others where they are.
+    pub(crate) fn take_some_conflicts(
+        &self,
+        audience: Audience,
+        position: Position,
+        ordinals: &BTreeSet<u32>,
+    ) -> Result<Vec<Row>> {
+        let delete = "DELETE FROM circlestore_conflicts WHERE audience = ? AND position = ? AND ordinal = ? RETURNING *";
+        let (mut delete, mut taken) = (self.connection().prepare_cached(delete)?, Vec::new());
+        for ordinal in ordinals {
+            for row in
+                delete.query_and_then((audience.to_string(), sql(position), ordinal), read_row)?
+            {
+                taken.push(row?);
+            }
+        }
+        Ok(taken)
+    }
+
+    /// Deletes all the conflicts at `position` for good. False if there were none.
     pub(crate) fn resolve(
         &self,
         audience: Audience,

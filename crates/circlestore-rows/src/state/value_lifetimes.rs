@@ -4,7 +4,10 @@
 //! asked about. It holds short hashes, so it only says where to look: every answer is read from the
 //! reference history.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::{
+    collections::BTreeSet,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 use circlestore_protocol::Position;
 
@@ -34,6 +37,8 @@ pub(crate) struct ValueLifetimes {
     segments: Vec<Segment>,
     /// One for each value that died, in order.
     deaths: Vec<Position>,
+    /// Those of the undos that circles follow.
+    undos: BTreeSet<Position>,
 }
 
 /// The events of a range of positions, sorted.
@@ -134,6 +139,11 @@ impl ValueLifetimes {
         &self.deaths[self.deaths.partition_point(|&position| position <= after)..]
     }
 
+    /// The first undo after `after` that circles follow.
+    pub(crate) fn next_undo(&self, after: Position) -> Option<Position> {
+        self.undos.range(after.next()..).next().copied()
+    }
+
     pub(crate) fn head(&self) -> PageChain {
         self.head
     }
@@ -146,6 +156,9 @@ impl ValueLifetimes {
             |(position, ordinal), page| {
                 if let HistoryPage::Reborn(keys) = &page {
                     (keys.iter()).for_each(|it| self.push(short_hash(&it.0.0), position, ordinal));
+                }
+                if let HistoryPage::Undone { .. } = page {
+                    self.undos.insert(position);
                 }
                 let died = page.is_deaths();
                 for key in page.into_keys(tables.catalog()) {

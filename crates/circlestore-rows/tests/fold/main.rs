@@ -44,6 +44,7 @@ mod rebuilds;
 mod replays;
 mod resolving;
 mod retired_keys;
+mod returning;
 mod routes;
 mod rowids;
 mod sandbox;

@@ -98,7 +98,7 @@ fn an_undo_brings_back_cascades_and_nulled_references_in_the_store_and_in_circle
     let mut device = with_rows();
     let before = device.all_rows();
     let delete = device.write(DELETE);
-    assert_eq!(device.undo(&delete, CLEO), (4, 0));
+    assert_eq!(device.undo(&delete, CLEO), (2, 0));
     assert_eq!((device.all_rows(), device.conflicts()), (before, vec![]));
     assert_eq!(device.undo(&delete, CLEO), (0, 0));
 }
@@ -201,7 +201,7 @@ fn each_delete_of_a_row_can_be_undone_once_also_after_an_undo_has_lost() {
         device.write("INSERT INTO ward (id) VALUES ('w')");
         assert!(device.loss(&Entry::new(lost.unwrap().parts)).is_some());
         device.write(DELETE);
-        assert_eq!(device.undo(&delete, BEN), (4, 0));
+        assert_eq!(device.undo(&delete, BEN), (2, 0));
         assert_eq!(device.all_rows(), before);
     }
 }
@@ -585,6 +585,10 @@ pub fn restore(device: &mut Device, delete: &Entry) -> Result<(), &'static str> 
     for step in steps.unwrap() {
         let draft = device.rows.restore_planner().draft_step(step).unwrap();
         fold(device, draft)?;
+    }
+    // The rows return with parents that go ahead as an undo.
+    if device.conflicts().is_empty() {
+        return Ok(());
     }
     let draft = device.rows.resolver().draft_restoration(delete.id, None);
     fold(device, draft.map_err(|it| it.name())?)

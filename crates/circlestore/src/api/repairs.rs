@@ -57,17 +57,26 @@ impl Device {
             database.rows().schema().ok_or(Error::NotJoined)?;
             retrying::require_what_it_builds_on(database, write)?;
             let planner = database.rows().restore_planner().onto(onto);
+            let mut ahead = None;
             for parents in planner.plan_parents(write, audience)? {
                 let draft = database.rows().restore_planner().draft_step(parents)?;
                 let id = self.next_id(database);
                 transaction::queue_draft(database, self.id(), id, draft)?;
+                ahead = Some(id);
             }
             let draft = database
                 .rows()
                 .resolver()
                 .onto(onto)
                 .building_on(&retrying::writes_built_on(database, write)?)
-                .draft_restoration(write, audience)?;
+                .draft_restoration(write, audience);
+            let draft = match (draft, ahead) {
+                // The parents went ahead as an undo, and the rows have returned with them.
+                (Err(circlestore_rows::Error::NoSuchConflict(_)), Some(id)) => {
+                    return retries::note_restored(database, write, id).map(|()| id);
+                }
+                (draft, _) => draft?,
+            };
             let id = self.next_id(database);
             transaction::queue_draft(database, self.id(), id, draft)?;
             retries::note_restored(database, write, id).map(|()| id)

@@ -215,24 +215,18 @@ fn an_undo_loses_with_the_write_that_gave_another_row_one_of_its_keys() {
 }
 
 #[test]
-fn an_undo_that_has_nothing_to_write_in_a_circle_loses_with_the_write_that_hid_its_row() {
-    let mut ward = Ward::new();
-    let delete = ward.by_ada("DELETE FROM ward WHERE id = 'west'");
-    let last_write = |it: &Device| *it.undo_delete(delete, None).unwrap().writes.last().unwrap();
-    let is_whole = "SELECT ward = 'west' FROM chart";
-    ward.repair_over("DELETE FROM chart", last_write, is_whole);
-}
-
-#[test]
-fn so_does_one_whose_row_was_pointed_elsewhere_or_set_aside_with_another_parent() {
+fn an_undo_reaches_a_circles_row_that_a_write_which_then_loses_had_hidden_or_pointed_elsewhere() {
     for hiding in [
+        "DELETE FROM chart",
         "UPDATE chart SET ward = 'east'",
         "DELETE FROM bed WHERE id = 'a'",
     ] {
         let mut ward = Ward::new();
         let delete = ward.by_ada("DELETE FROM ward WHERE id = 'west'");
-        let last_write =
-            |it: &Device| *it.undo_delete(delete, None).unwrap().writes.last().unwrap();
-        ward.repair_over(hiding, last_write, "SELECT ward = 'west' FROM chart");
+        ward.doomed(hiding);
+        undo(delete)(&ward.ben);
+        ward.sync();
+        let wards = column(&ward.ben, "SELECT ward FROM chart");
+        assert_eq!(wards, ["west".into()], "{hiding}");
     }
 }

@@ -2,35 +2,6 @@
 
 use crate::lost_predecessors::{CIRCLE, Pair, write};
 
-fn ward() -> Pair {
-    let schema = format!(
-        "CREATE TABLE bed (number INTEGER PRIMARY KEY, patient TEXT);
-         CREATE TABLE drip (drug TEXT PRIMARY KEY, bed INTEGER REFERENCES bed ON DELETE CASCADE);
-         CREATE TABLE chart ({CIRCLE}, id TEXT, bed INTEGER REFERENCES bed ON DELETE CASCADE, PRIMARY KEY (circle, id))"
-    );
-    let rows = "INSERT INTO bed VALUES (1, 'Rosa'); INSERT INTO drip VALUES ('insulin', 1);
-        INSERT INTO chart VALUES ($, 'day', 1), ($, 'night', 1)";
-    Pair::new(&schema, rows)
-}
-
-// Known issue L20.
-#[test]
-#[should_panic(expected = "they wait for a member")]
-fn an_outsiders_undo_brings_back_the_circles_rows_that_her_delete_has_set_aside() {
-    let mut it = ward();
-    let cleo = it.stage.hire("Cleo");
-    let delete = write(&cleo, "DELETE FROM bed");
-    it.stage.sync(&[&cleo]);
-    cleo.undo_delete(delete, None).unwrap();
-    it.stage.sync(&[&cleo]);
-    it.sync();
-    assert_eq!(
-        it.read("SELECT count(*) FROM chart"),
-        "2",
-        "they wait for a member"
-    );
-}
-
 // Known issue K70.
 #[test]
 #[should_panic(expected = "CannotRetry")]

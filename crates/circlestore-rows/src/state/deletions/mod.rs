@@ -416,3 +416,30 @@ pub(crate) fn find(
         (first, at_first.map(|it| it.1).collect())
     }))
 }
+
+/// The circles in which a write with this id has records or has set rows aside.
+pub(crate) fn circles_reached_by(
+    connection: &Connection,
+    write: WriteId,
+) -> Result<BTreeSet<Audience>> {
+    let mut select = connection.prepare_cached(&format!(
+        "SELECT audience FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = ?1
+         UNION SELECT audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted' AND audience <> 'store'",
+    ))?;
+    select
+        .query_and_then([write.to_string()], |row| audience_at(row, 0))?
+        .collect()
+}
+
+/// Whether this circle is one of them.
+pub(crate) fn has_reached(
+    connection: &Connection,
+    circle: Audience,
+    write: WriteId,
+) -> Result<bool> {
+    let mut select = connection.prepare_cached(&format!(
+        "SELECT 1 FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = ?1 AND audience = ?2
+         UNION ALL SELECT 1 FROM circlestore_conflicts WHERE write = ?1 AND audience = ?2 AND error = 'ParentDeleted'",
+    ))?;
+    Ok(select.exists((write.to_string(), circle.to_string()))?)
+}
