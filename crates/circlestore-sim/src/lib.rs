@@ -20,6 +20,8 @@
 //!   in four plays that too.
 //! - `handovers` has circles change hands through holds, suspensions, passes, sign-outs and backups, and checks that
 //!   none loses its last key. One seed in eight plays it.
+//! - `tokens` gives every row a token of its own, and checks that no write reaches another row under a reused key.
+//!   It has seeds of its own.
 //! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
@@ -58,11 +60,12 @@ mod story;
 mod suspending;
 mod sweep;
 mod theft;
+mod tokens;
 mod trace;
 mod violation;
 mod world;
 
 pub use mutants::{MUTANTS, Mutant};
-pub use story::{Report, replay, run, run_restores};
+pub use story::{Report, replay, run, run_restores, run_tokens};
 pub use sweep::{Summary, Sweep, work};
 pub use violation::{Promise, Violation};

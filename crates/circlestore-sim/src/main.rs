@@ -32,6 +32,14 @@ enum Command {
         #[arg(default_value_t = 1)]
         seeds: u64,
     },
+    /// Runs only the story in which every row has a token, in this process; one seed alone is printed whole
+    Tokens {
+        /// The first seed
+        from: u64,
+        /// How many
+        #[arg(default_value_t = 1)]
+        seeds: u64,
+    },
     /// Drops one rule at a time from a copy of the source, and finds a seed that shows what breaks
     Mutants {
         /// Which of them [default: all]
@@ -79,7 +87,8 @@ fn main() -> io::Result<ExitCode> {
             spread,
         } => run(&spread.sweep(seeds)?, most_failures)?,
         Command::Replay { seed } => replay(seed),
-        Command::Restores { from, seeds } => restores(from, seeds),
+        Command::Restores { from, seeds } => alone(circlestore_sim::run_restores, from, seeds),
+        Command::Tokens { from, seeds } => alone(circlestore_sim::run_tokens, from, seeds),
         Command::Mutants {
             names,
             seeds,
@@ -130,10 +139,10 @@ fn replay(seed: u64) -> bool {
     report.violation.is_none()
 }
 
-fn restores(from: u64, seeds: u64) -> bool {
+fn alone(story: fn(u64, bool) -> (Report, Vec<String>), from: u64, seeds: u64) -> bool {
     let mut failed = 0;
     for seed in from..from.saturating_add(seeds) {
-        let (report, trace) = circlestore_sim::run_restores(seed, seeds == 1);
+        let (report, trace) = story(seed, seeds == 1);
         trace.iter().for_each(|line| println!("{line}"));
         if let Some(violation) = report.violation {
             failed += 1;
