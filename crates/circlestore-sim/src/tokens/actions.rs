@@ -3,7 +3,7 @@
 use circlestore::{Allow, Audience, Device, ItemState, WriteId};
 
 use super::{
-    ADMIN, Made, Story, WRITERS,
+    ADMIN, Made, Story, WRITERS, baskets,
     intent::Intent,
     rows::Rows,
     statements::{Author, REPLACING},
@@ -34,7 +34,8 @@ const REFUSALS: [&str; 12] = [
 pub fn act(story: &mut Story) -> Checked {
     let player = story.stage.rng.usize(WRITERS);
     match story.stage.rng.u8(..100) {
-        0..52 => write(story, player),
+        0..46 => write(story, player),
+        46..52 => baskets::write(story, player),
         52..64 => undo(story, player),
         64..73 => resolve(story, player),
         73..76 => move_a_row(story, player),
@@ -176,6 +177,7 @@ fn undo(story: &mut Story, player: usize) -> Checked {
     let audience = (story.stage.rng.u8(..4) == 0).then_some(Audience::Store);
     let intent = Intent {
         repairs: Some(write),
+        is_an_undo: true,
         ..Intent::default()
     };
     attempt(story, (player, "undo"), intent, |it| {
@@ -188,6 +190,7 @@ fn again(story: &Story, write: WriteId) -> Intent {
     let first = story.intents.get(&Some(write)).cloned();
     Intent {
         is_plain: false,
+        is_an_undo: false,
         repairs: Some(write),
         ..first.unwrap_or_default()
     }
@@ -269,6 +272,7 @@ fn take_out_and_add_again(story: &mut Story, player: usize) -> Checked {
     story.stage.settle()?;
     if story.members.contains(&(player, circle)) {
         admin.remove_members(circle, &[user])?;
+        story.taken_out.insert(player);
         story.stage.set_online(player, true);
         story.stage.settle()?;
     }
@@ -291,10 +295,14 @@ fn migrate(story: &mut Story) -> Checked {
     let row = author.any_row(|it| is_in_the_store && it.place.table == index);
     let migrations = match (author.rng.u8(..5), row) {
         (0 | 1, Some(row)) => {
-            let (delete, insert) = (
-                author.delete(&row),
-                author.new_row(index, Audience::Store, &row.key),
-            );
+            let delete = author.delete(&row);
+            // A migration's statements run at its place in the log, on whichever rows have their keys by then.
+            let no_parents = Rows::default();
+            let insert = Author {
+                rows: &no_parents,
+                ..author
+            }
+            .new_row(index, Audience::Store, &row.key);
             // Within one migration, references are only checked at the end.
             match is_referenced {
                 true => vec![delete, format!("INSERT {insert}")],

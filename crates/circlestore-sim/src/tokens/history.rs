@@ -123,18 +123,15 @@ impl History {
             self.rows.retain(|it| it.place.audience != audience);
         }
         for change in batch.changes {
-            let table = tables.iter().position(|it| it.name == change.table.name);
+            let Some(table) = tables.iter().position(|it| it.name == change.table.name) else {
+                continue;
+            };
             let row_of = |values: Vec<Value>| {
                 let cell = |name| {
                     let place = change.table.columns.iter().position(|it| it.name == name);
                     place.map(|it| values[it].clone()).unwrap_or_default()
                 };
-                Row::new(
-                    tables,
-                    table.unwrap_or_default(),
-                    change.audience,
-                    &COLUMNS.map(cell),
-                )
+                Row::new(tables, table, change.audience, &COLUMNS.map(cell))
             };
             if let Some(before) = change.before.map(row_of) {
                 self.rows.retain(|it| *it != before);

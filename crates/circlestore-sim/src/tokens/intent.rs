@@ -30,6 +30,7 @@ pub struct Intent {
     pub is_compound: bool,
     /// The write that it undoes or restores.
     pub repairs: Option<WriteId>,
+    pub is_an_undo: bool,
 }
 
 impl Intent {

@@ -5,9 +5,11 @@
 //! write that reaches another row shows in the rows themselves. Nothing here knows how the library tells rows apart.
 
 mod actions;
+mod baskets;
 mod history;
 mod intent;
 mod outcomes;
+mod returns;
 mod rows;
 mod statements;
 mod tables;
@@ -49,6 +51,8 @@ struct Story {
     circles: Vec<CircleId>,
     members: BTreeSet<(usize, CircleId)>,
     serial: u32,
+    /// How many have been inserted.
+    baskets: u32,
     /// Every row that a writer has inserted.
     former: Vec<Row>,
     writes: Vec<Made>,
@@ -57,6 +61,8 @@ struct Story {
     /// The rows that anyone has tried to give another key or audience. Each is another row there, under the same token.
     shifted: BTreeSet<Token>,
     dismissed: BTreeSet<WriteId>,
+    /// The players who have been removed from a circle.
+    taken_out: BTreeSet<usize>,
     history: History,
 }
 
@@ -86,10 +92,8 @@ impl Story {
         let tables = tables::draw(&mut stage.rng);
         let store = NewStore {
             relays: Vec::new(),
-            schema: tables
-                .iter()
-                .map(|it| it.definition(it.name, &tables))
-                .collect(),
+            schema: String::from_iter(tables.iter().map(|it| it.definition(it.name, &tables)))
+                + baskets::SCHEMA,
             user: "Admin".into(),
             token: None,
         };
@@ -109,11 +113,13 @@ impl Story {
             tables,
             members: BTreeSet::new(),
             serial: 0,
+            baskets: 0,
             former: Vec::new(),
             writes: Vec::new(),
             intents: [(None, Intent::default())].into(),
             shifted: BTreeSet::new(),
             dismissed: BTreeSet::new(),
+            taken_out: BTreeSet::new(),
             history: History::default(),
         };
         { WRITERS }.try_for_each(|_| story.hire().map(drop))?;
@@ -202,6 +208,7 @@ impl Story {
         let (device, name) = (self.stage.device(player), format!("r{player}"));
         let (status, shown) = (device.status()?, self.shown_on(player)?);
         shown.check_stamps(&self.tables, &name)?;
+        baskets::check(self, player)?;
         let confirmed = match status.pending {
             0 => shown,
             _ => self.check_pending(player, &shown)?,

@@ -2,7 +2,7 @@
 
 use circlestore::{ItemState, OutboxItem};
 
-use super::{Made, Story, intent::Intent, rows::token_in};
+use super::{Made, Story, intent::Intent, returns, rows::token_in};
 use crate::violation::{Checked, ensure};
 
 pub fn check(story: &Story) -> Checked {
@@ -22,6 +22,12 @@ pub fn check(story: &Story) -> Checked {
             made.player
         );
         let intent = &story.intents[&Some(made.id)];
+        if is_decided {
+            check_verdict(story, made, &item)?;
+        }
+        if let Some(delete) = intent.repairs.filter(|_| intent.is_an_undo) {
+            returns::check(story, made.id, delete)?;
+        }
         if is_decided && intent.repairs.is_none() && made.position >= story.history.known_from {
             check_nothing_is_dropped(story, made, intent, &item)?;
             if intent.is_plain && !intent.needs.iter().any(|it| story.shifted.contains(&it.0)) {
@@ -29,6 +35,23 @@ pub fn check(story: &Story) -> Checked {
             }
         }
     }
+    Ok(())
+}
+
+/// An author confirms her own write where it is, and the admin's device folds it in full.
+fn check_verdict(story: &Story, made: &Made, item: &OutboxItem) -> Checked {
+    let (history, id) = (&story.history, made.id);
+    let mut errors = history.kept.get(&id).into_iter().flat_map(|it| &it.errors);
+    let agrees = match item.state {
+        ItemState::Lost => !history.applied.contains_key(&id),
+        // A restore lists the conflicts that it leaves out as its own.
+        _ => story.intents[&Some(id)].repairs.is_some() || errors.all(|it| it.ends_with("Deleted")),
+    };
+    ensure!(
+        agrees,
+        Agreement,
+        "its author has {id} as {item:?}, and a reader has not"
+    );
     Ok(())
 }
 
@@ -40,12 +63,13 @@ fn check_nothing_is_dropped(
 ) -> Checked {
     let (history, id) = (&story.history, made.id);
     let after = history.applied.get(&id).map(|it| history.at(*it));
-    // A write that builds on a move which lost goes out empty, and only its author's outbox keeps it.
+    // A write that builds on a move which lost goes out empty, and only its author's outbox keeps it,
+    // until she is taken out of its circle.
     let is_kept = |text: &str| {
         history.kept.get(&id).is_some_and(|it| it.has(text))
             || item.state == ItemState::Lost
                 && !story.shifted.is_empty()
-                && item.content.contains(text)
+                && (item.content.contains(text) || story.taken_out.contains(&made.player))
     };
     for stamp in &intent.edits {
         let row = after.and_then(|it| it.0.get(token_in(stamp)));
