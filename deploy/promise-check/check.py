@@ -58,8 +58,8 @@ if not root:
     for path in (root / "data").glob("*" if not embedded else "*.old"):
         shutil.rmtree(path)
 
-from judge import judge_record
-judge = judge_record(root)
+from judge import Judge, Record
+judge = Judge(Record(root))
 for promise, evidence in judge.excused.items() if options.strict else ():
     judge.broken[promise] += evidence
 failed = judge.report()

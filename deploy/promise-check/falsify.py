@@ -452,7 +452,7 @@ def falsify(root, judge):
         except (AssertionError, IndexError, StopIteration):
             print(f"this record gives no occasion for: {lie.__name__}")
             continue
-        is_noticed = len(Judge(record, judge.remembered).broken[promise]) > len(judge.broken[promise])
+        is_noticed = len(Judge(record).broken[promise]) > len(judge.broken[promise])
         missed += not is_noticed
         print(f"{'noticed' if is_noticed else 'NOT NOTICED'} as P{promise}: {lie.__name__.replace('_', ' ')}", flush=True)
     return bool(missed)

@@ -14,9 +14,9 @@ import defaults
 import feeds
 import files
 import hosting
-from keys import NEVER_PASSED, Place, Return
+from keys import NEVER_PASSED, Place
 from loss import Loss
-from model import CODES, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
+from model import CODES, ONTO_PRESENT_ROWS, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
 from undos import Undos, UnknownRows, rows_written
 
 ANSWERS = defaults.ANSWERS | hosting.ANSWERS
@@ -107,23 +107,9 @@ class Record:
         return json.loads(gzip.decompress((self.root / "views" / read["file"]).read_bytes())) if read["file"] else []
 
 
-def judge_record(root: Path) -> "Judge":
-    """The log does not show when a row that has left its key is forgotten. Where that matters, one of the two answers must explain the whole record."""
-    judge, tried = Judge(Record(root)), set()
-    faults = lambda it: sum(map(len, it.broken.values()))
-
-    def may_explain_a_fault(doubt: Return) -> bool:
-        (_, table, key), _ = doubt
-        return doubt not in tried and any(table in it and f"'{key}'" in it for evidence in judge.broken.values() for it in evidence)
-    while doubt := next(filter(may_explain_a_fault, judge.model.keys.decisive), None):
-        tried.add(doubt)
-        judge = min(judge, Judge(Record(root), judge.remembered | {doubt}), key=faults)
-    return judge
-
-
 class Judge:
-    def __init__(self, record, remembered: frozenset[Return] = frozenset()):
-        self.record, self.of, self.remembered = record, record.of, remembered
+    def __init__(self, record):
+        self.record, self.of = record, record.of
         self.checked, self.broken, self.excused, self.counts, self.remarks = Counter(), defaultdict(list), defaultdict(list), Counter(), []
         self.phones, self.loss = {it["phone"]: it for it in self.of["born"]}, None
         self.has_short_window = self.of["settings"][0].get("loss_window", inf) < 10**6
@@ -318,7 +304,7 @@ class Judge:
         return aud not in self.audited or any(end > position and asked <= when for _, end, asked in periods)
 
     def replay(self):
-        self.model, self.conflicts_seen, self.furthest = Model(self.is_surely_remembered, self.remembered), {}, {}
+        self.model, self.conflicts_seen, self.furthest = Model(), {}, {}
         # The names that a lost part's conflicts may have in the place of its verdict, by audience and position.
         self.other_names: dict[tuple[str, int], set[str]] = {}
         self.failed, self.last_migration, self.gone_at_migration = defaultdict(int), 0, {}
@@ -338,10 +324,6 @@ class Judge:
                 except UnknownRows as doubt:
                     self.complete = position - 1
                     self.remarks.append(f"The record does not say which deleted rows {entry['id']} at {position} names, so the model stops there: {short(doubt)}")
-
-    def is_surely_remembered(self, left_at: float, position: float) -> bool:
-        """An undecided write has no position, and so no time."""
-        return position in self.log and self.is_retained(left_at, datetime.fromisoformat(self.log[position]["saved_at"]).timestamp())
 
     def find_rejections(self):
         """The rows that each user's writes touched and that never entered the log."""
@@ -395,7 +377,7 @@ class Judge:
         for place in labels:
             while not keys.has_borne(place, labels[place]) and (earlier := self.labels_seen(self.by_token.get(labels[place], {})).get(place)):
                 labels[place] = earlier
-            # A row that is moved back keeps its label, even where it counts as another.
+            # A row that is moved back keeps its label, and is another.
             holder = keys.holders.get(place)
             if holder and labels[place] in keys.labels[place, holder] and self.has_seen(item, keys.arrived_at[place]):
                 labels[place] = holder
@@ -520,7 +502,7 @@ class Judge:
         read = self.read_rules(item, means)
         entry["missed"] = [it for it, meant in means.items() if it[2] in model.rows[it[0]][it[1]] and not model.keys.is_holder(it, meant)]
         self.counts["writes that meant an earlier row of a key"] += bool(entry["missed"])
-        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.undos.named_by(item, applied), renamed_by(item), means)
+        must, may = model.attempt(position, parts, kind, self.role("store", entry["user"], position) == "admin", self.undos.named_by(item, applied), renamed_by(item), means, ONTO_PRESENT_ROWS in item.get("words", ()))
         if item.get("strict") and any(it[0] in parts for it in model.cascaded if it[0] == next(iter(parts))) and len(parts) == 1:
             read.add("ChangedSinceRead")
         reasons, errors = read.union(*must.values()), set(verdicts.values()) - {"applied", "AnotherPartLost"}
@@ -767,7 +749,7 @@ class Judge:
             self.intended(item) if "saw" in item and "reads" not in item else None
             means = self.means(item, parts)
             read = self.read_rules(item, means) - {"DependsOnLostWrite"}
-            must, may = model.attempt(inf, parts, item["kind"], True, self.undos.named_by(item), renamed_by(item), means)
+            must, may = model.attempt(inf, parts, item["kind"], True, self.undos.named_by(item), renamed_by(item), means, ONTO_PRESENT_ROWS in item.get("words", ()))
             reasons = read.union(*must.values())
             may |= {"NotPermitted"} if any(it[1] == "price" for it in parts.get("store", [])) else set()
             is_shown = all(ticks) if item["kind"] == "write" else not reasons and not may

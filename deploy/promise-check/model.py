@@ -1,10 +1,9 @@
 """What the guides say a log of writes does to rows and conflicts, for schema.sql. It shares no code with the product, and uses no SQLite."""
 import re
 from collections import defaultdict
-from collections.abc import Callable
 from functools import cache
 
-from keys import Keys, Place, Return
+from keys import Keys, Place
 
 # The child table: its referencing column, which is named after its parent, and the delete action.
 REFERENCES = {"visit": ("patient", "cascade"), "trolley": ("patient", "null"), "bill": ("patient", "restrict"), "task": ("patient", "null"),
@@ -14,6 +13,7 @@ REFERENCES = {"visit": ("patient", "cascade"), "trolley": ("patient", "null"), "
 EXTRAS = [("patient", "cascade"), ("trolley", "cascade"), ("dose", "cascade"), ("med", "cascade"), ("dose", "null"), ("visit", "cascade"), ("trolley", "null")]
 STORE_PARENTS = ("patient", "visit", "trolley", "dose", "ward")
 CODES = ("code", "ward")
+ONTO_PRESENT_ROWS = "--onto-present-rows"
 
 
 @cache
@@ -59,7 +59,7 @@ def footprint(parts):
 
 
 class Model:
-    def __init__(self, is_retained: Callable[[float, float], bool], remembered: frozenset[Return]) -> None:
+    def __init__(self) -> None:
         self.rows = defaultdict(lambda: defaultdict(dict))
         self.conflicts = defaultdict(dict)
         self.unique, self.dropped, self.version, self.journal = {"patient", "med"}, set(), 0, []
@@ -72,7 +72,7 @@ class Model:
         # Where each row of the store that others may reference was last deleted, by (table, key).
         self.deleted_at: dict[tuple[str, str], int] = {}
         # The row that the present write means by each key, and the rows that each deleted row's key and reference meant.
-        self.keys, self.means, self.filed_means = Keys(self.put, is_retained, remembered), {}, {}
+        self.keys, self.means, self.filed_means = Keys(self.put), {}, {}
 
     def put(self, place, key, value):
         self.journal.append((place, key, place.get(key)))
@@ -89,14 +89,14 @@ class Model:
 
     def set_row(self, aud, table, key, row):
         place, old = (aud, table, key), self.rows[aud][table].get(key)
-        parent = self.keys.holders.get(parent_of(aud, table, row or old))
         if not row:
-            self.keys.leave(place, old, parent, self.position)
+            self.keys.leave(place, old, self.position)
         elif old:
             self.keys.edit(place, row)
         else:
             old_place = next(((aud, *it) for it in self.renamed if it[0] == table), None)
-            self.keys.arrive(place, row, parent, self.position, self.is_bringing_back, old_place)
+            former = self.is_bringing_back and self.keys.former(place, row, self.means.get(place))
+            self.keys.arrive(place, row, self.position, self.keys.holders.get(old_place) or former or None)
             self.means.pop(place, None)
         for it in filter(None, [self.rows[aud][table].get(key), row]):
             self.touched.update(footprint({aud: [(None, table, it)]}))
@@ -213,17 +213,20 @@ class Model:
 
     def mean(self, means: dict[Place, str | None]) -> None:
         """A restore or an undo means the rows that its conflicts or deleted rows meant."""
-        self.means = means | self.means
+        self.means = self.means if self.is_onto_present_rows else means | self.means
 
-    def attempt(self, position, parts, kind, is_admin, named=None, renamed=(), means=None):
+    def attempt(self, position, parts, kind, is_admin, named=None, renamed=(), means=None, is_onto_present_rows=False):
         """Applies a write, whatever it breaks. Returns the rules that it must lose by in each audience, and those that it may lose by."""
         self.touched, self.cascaded, self.removed, self.left_out = set(), [], [], []
         self.named, self.files_deletions = named or {}, kind != "move"
         self.means, self.is_bringing_back = dict(means or {}), kind in ("restore", "undo")
+        self.is_onto_present_rows = is_onto_present_rows
         must, may, self.position, self.renamed = {}, set(), position, set(renamed)
         for aud in sorted(parts, key=lambda it: it != "store"):
             must[aud] = set()
             self.fold(position, aud, parts[aud], kind, is_admin, len(parts) > 1, must[aud], may)
+        if kind == "undo" and set(parts) == {"store"} and not must["store"]:
+            self.follow_undo(self.named.get("store", []))
         return must, may
 
     def fold(self, position, aud, changes, kind, is_admin, spans, must, may):
@@ -315,6 +318,48 @@ class Model:
                     must.add("ParentMissing")
             if action == "null" and kind == "write" and (sets_reference or not former) and parent not in rows[table][key] and parent not in former:
                 self.forget_references(aud, table, key)
+
+    def follow_undo(self, names: list[tuple]) -> None:
+        """When an undo brings back a row that circles reference, each circle gets back what the delete took from it."""
+        if any(kind == "delete" and table in STORE_PARENTS for _, kind, table, _ in names):
+            for aud in [it for it in self.rows if it != "store"]:
+                self.return_rows(aud, names[0][0])
+                self.return_references(aud, names[0][0])
+
+    def has_its_parent(self, aud: str, table: str, row: dict, means: dict[Place, str | None]) -> bool:
+        place = parent_of(aud, table, row)
+        return not place or place[2] in self.rows[place[0]][place[1]] and self.keys.is_holder(place, means.get(place))
+
+    def return_rows(self, aud: str, delete: int) -> None:
+        """Those that cannot return stay conflicts of the delete, at the undo's position."""
+        at = next((at for at, its in self.conflicts[aud].items() if its[0].get("delete", at) == delete), None)
+        conflicts, length, has_returned = self.conflicts[aud].get(at, []), len(self.journal), False
+        if any(it["error"] != "ParentDeleted" for it in conflicts):
+            return
+        left_out = self.leave_out(aud, at, conflicts) if conflicts else []
+        left = [it for it in conflicts if it not in left_out]
+
+        def fits(conflict: dict) -> bool:
+            table, row, others = conflict["table"], conflict["content"], self.rows[aud][conflict["table"]]
+            is_taken = row["id"] in others or table in self.unique and "slot" in row and any(it.get("slot") == row["slot"] for it in others.values())
+            return table not in self.dropped and not is_taken and self.has_its_parent(aud, table, row, conflict["means"])
+        while conflict := next(filter(fits, left), None):
+            left.remove(conflict)
+            self.means, has_returned = dict(conflict["means"]), True
+            self.set_row(aud, conflict["table"], conflict["content"]["id"], {name: it for name, it in conflict["content"].items() if name not in self.dropped})
+        if not has_returned:
+            return self.roll_back(length)
+        self.put(self.conflicts[aud], at, None)
+        self.put(self.conflicts[aud], self.position, [{**it, "delete": delete} for it in left] or None)
+
+    def return_references(self, aud: str, delete: int) -> None:
+        for name, former in [it for it in self.deletions[aud].items() if it[0][:2] == (delete, "update")]:
+            _, _, table, key = name
+            row, means = self.rows[aud][table].get(key), self.filed_means[aud, *name]
+            is_as_it_was_left = row and reference(table)[0] not in row and self.keys.is_holder((aud, table, key), means[aud, table, key])
+            if is_as_it_was_left and self.has_its_parent(aud, table, former, means):
+                self.put(self.deletions[aud], name, None)
+                self.set_row(aud, table, key, row | former)
 
     def is_set_aside(self, aud, table, key):
         return any(it["aside"] and (it["table"], it["content"]["id"]) == (table, key) for its in self.conflicts[aud].values() for it in its)

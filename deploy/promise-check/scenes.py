@@ -4,6 +4,8 @@ import time
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from model import ONTO_PRESENT_ROWS
+
 if TYPE_CHECKING:
     from record import Phone, Run
 
@@ -26,8 +28,11 @@ class Scene:
         return phone.commit("scene", token, [(change, table, aud, row)])["write"]
 
     def type_in_again(self, phone: "Phone", table: str) -> None:
-        """Only a row that is just as it was counts as the same, and so can get its children back."""
+        """It is another row, so only a restore onto the present rows gives it the first one's children."""
         self.write(phone, "insert", table, **self.first_inserts[table])
+
+    def restore(self, phone: "Phone", write: str, *flags: str) -> dict:
+        return phone.order("restore", "conflicts", "restore", write, *flags)
 
     def sync(self) -> None:
         for phone in (self.ann, self.ben, self.ann):
@@ -59,8 +64,9 @@ class Scene:
 
 @SCENES.append
 def what_an_undo_passed_over_is_forgotten_during_the_call(scene: Scene) -> None:
-    delete = scene.delete_a_patient("visit", "trolley")
-    scene.type_in_again(scene.ann, "patient")
+    delete = scene.delete_a_patient("visit", "trolley", "med")
+    scene.sync()
+    scene.restore(scene.ann, delete)
     scene.write(scene.ann, "delete", "trolley")
     scene.sync()
     undo = scene.ben.order("undo", "undo", delete, meanwhile=lambda: scene.await_forgetting(scene.ben, delete))
@@ -97,8 +103,8 @@ def a_restore_passes_over_a_parent_whose_insert_loses(scene: Scene) -> None:
     scene.sync()
     scene.type_in_again(scene.ann, "patient")
     scene.type_in_again(scene.ben, "patient")
-    scene.expect(scene.ben, scene.ben.order("restore", "conflicts", "restore", delete), "DependsOnLostWrite")
-    scene.expect(scene.ben, scene.ben.order("restore", "conflicts", "restore", delete), None)
+    scene.expect(scene.ben, scene.restore(scene.ben, delete, ONTO_PRESENT_ROWS), "DependsOnLostWrite")
+    scene.expect(scene.ben, scene.restore(scene.ben, delete, ONTO_PRESENT_ROWS), None)
 
 
 @SCENES.append
@@ -108,7 +114,7 @@ def a_restore_passes_over_a_parent_whose_update_loses(scene: Scene) -> None:
     scene.sync()
     scene.write(scene.ann, "insert", "patient", id=scene.key + "other", slot=scene.key)
     scene.write(scene.ben, "update", "patient", slot=scene.key)
-    scene.expect(scene.ben, scene.ben.order("restore", "conflicts", "restore", delete), None)
+    scene.expect(scene.ben, scene.restore(scene.ben, delete, ONTO_PRESENT_ROWS), None)
 
 
 @SCENES.append
@@ -154,11 +160,22 @@ def a_row_is_deleted_again_between_two_undos(scene: Scene) -> None:
 
 @SCENES.append
 def a_circles_reference_outlasts_the_retention(scene: Scene) -> None:
-    delete = scene.delete_a_patient("task")
+    delete = scene.delete_a_patient("task", "med")
     scene.await_forgetting(scene.ann, delete)
-    scene.type_in_again(scene.ann, "patient")
+    scene.restore(scene.ann, delete)
     scene.sync()
     scene.expect(scene.ben, scene.ben.order("undo", "undo", delete), None)
+
+
+@SCENES.append
+def a_circles_rows_return_with_their_parent_unless_their_key_is_taken(scene: Scene) -> None:
+    other = scene.key + "other"
+    scene.write(scene.ann, "insert", "patient", id=other)
+    delete = scene.delete_a_patient("med", "task", "visit", "note")
+    scene.sync()
+    scene.write(scene.ben, "insert", "med", scene.circle, patient=other)
+    scene.sync()
+    scene.expect(scene.ann, scene.ann.order("undo", "undo", delete, "--in", "store"), None)
 
 
 def play(run: "Run") -> None:

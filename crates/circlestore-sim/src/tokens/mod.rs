@@ -158,8 +158,7 @@ impl Story {
     fn made(
         &mut self,
         player: usize,
-        writes: &[WriteId],
-        intent: Intent,
+        writes: &[WriteId], mut intent: Intent,
         before: &Rows,
     ) -> Checked {
         let (after, name) = (self.shown_on(player)?, format!("a call on r{player}"));
@@ -171,8 +170,9 @@ impl Story {
         });
         after.check_stamps(&self.tables, &name)?;
         intent.check_effect(&self.tables, &name, before, &after)?;
-        let position = self.stage.device(player).status()?.position.0;
-        for &id in writes {
+        let inserted = Vec::from_iter(after.0.into_values().filter(|it| intent.inserts.contains(&it.token)));
+intent.takes.extend(inserted.iter().map(|it| it.place.clone()));
+let position = self.stage.device(player).status()?.position.0; for &id in writes {
             self.writes.push(Made {
                 id,
                 player,
@@ -181,10 +181,6 @@ impl Story {
             self.intents.insert(Some(id), intent.clone());
         }
         self.shifted.extend(intent.shifts);
-        let inserted = after
-            .0
-            .into_values()
-            .filter(|it| intent.inserts.contains(&it.token));
         self.former.extend(inserted);
         Ok(())
     }
