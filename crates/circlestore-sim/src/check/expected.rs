@@ -14,10 +14,10 @@ use circlestore_protocol::{Hash, Migration};
 use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
 
 use super::{
+    identities::{GONE, Meanings, ModelIdentities},
     losses::Losses,
     numbering::{Numbering, Stranded},
     oracle::{Effect, Oracle},
-    passed_keys::{GONE, Missed, ModelKeys, meets_an_unseen_child},
     permissions::ModelWriter,
     resolutions::KeptRow,
     rewrites::{ModelRewrite, ModelRewrites},
@@ -99,7 +99,7 @@ pub struct Expected {
     /// The schema's head after each migration that has applied, by its position.
     pub(super) heads: BTreeMap<u64, Hash>,
     versions: ModelVersions,
-    pub(super) keys: ModelKeys,
+    pub(super) identities: ModelIdentities,
     pub(super) rewrites: ModelRewrites,
     /// The paths that rewrites have led to, for the diary.
     pub events: Vec<&'static str>,
@@ -127,7 +127,7 @@ impl Expected {
         let (outsider, insider) = (Oracle::new(schema)?, Oracle::new(schema)?);
         outsider.connection.execute_batch(first_rows)?;
         insider.connection.execute_batch(first_rows)?;
-        let states = [(
+        let states: BTreeMap<_, _> = [(
             0,
             ExpectedState {
                 catalog: outsider.catalog.clone(),
@@ -136,12 +136,13 @@ impl Expected {
             },
         )]
         .into();
+        let identities = ModelIdentities::new(&Numbering::new(&outsider.catalog), &states[&0]);
         Ok(Self {
             numbering: Numbering::new(&outsider.catalog),
             numberings: [(0, Numbering::new(&outsider.catalog))].into(),
             heads: BTreeMap::new(),
             versions: ModelVersions::default(),
-            keys: ModelKeys::default(),
+            identities,
             rewrites: ModelRewrites::default(),
             events: Vec::new(),
             outsider,
@@ -189,6 +190,7 @@ impl Expected {
 
     pub fn decide(&mut self, position: u64, write: &Opened) -> Checked<ExpectedVerdicts> {
         for oracle in [&mut self.outsider, &mut self.insider] {
+            oracle.numbering = self.numbering.clone();
             oracle.is_in_format_6 = self.format_6_from.is_some_and(|from| from <= position);
         }
         let overtaken = self.overtaken_parts(write);
@@ -199,6 +201,9 @@ impl Expected {
         unconvertible.extend(self.unmergeable_parts(write)?);
         let mut spelled_out = self.spelled_out(write);
         let own_undos = self.spell_out_undos(position, &mut spelled_out);
+        let meanings = self
+            .identities
+            .meanings(&self.numbering, write, &spelled_out);
         let write = &spelled_out;
         let rewrite = write
             .migration
@@ -246,13 +251,18 @@ impl Expected {
                     let returned = writer.returned.entry(audience).or_default();
                     returned.extend(part.into_iter().flat_map(|it| it.changes));
                 }
-                let mut left = self.without_stale_parts(position, write, &translated);
+                let mut left = self.without_stale_parts(position, (write, &meanings), &translated);
                 left.parts
                     .extend(unconvertible.into_iter().map(|it| (it, None)));
-                self.misdirect(position, &mut left, &mut writer);
+                self.misdirect(position, &meanings, &mut left, &mut writer);
                 (self.outsider.writer, self.insider.writer) = (writer.clone(), writer.clone());
                 let decided = self.decide_parts(position, &left)?;
-                self.follow_undos(position, (&translated, &writer), &used, &decided.0);
+                self.follow_undos(
+                    position,
+                    (&translated, &meanings, &writer),
+                    &used,
+                    &decided.0,
+                );
                 for oracle in [&self.outsider, &self.insider] {
                     self.events.extend(oracle.refusals.take());
                 }
@@ -278,9 +288,15 @@ impl Expected {
         applied
             .parts
             .retain(|it, _| verdicts.get(it) == Some(&true));
-        let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
-        self.keys
-            .follow(&self.numbering, (position, &applied), &before, &after);
+        let after = self.at(position).clone();
+        let passed =
+            self.identities
+                .follow(&self.numbering, (position, &applied), &meanings, &after);
+        self.events.extend(
+            passed
+                .first()
+                .map(|_| "key passed to another row within one write"),
+        );
         self.follow_resolutions(position, write, &verdicts);
         let store_part_holds = verdicts.get(&Audience::Store) != Some(&false);
         let spared = overtaken
@@ -294,7 +310,7 @@ impl Expected {
         if write.migration.is_none() {
             let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
             self.versions
-                .follow(&self.numbering, write.id, &before, &after);
+                .follow(&self.numbering, (write.id, &passed), &before, &after);
             self.owe_stranded(position, stranded, &verdicts);
             self.owe_casualties(position, &translated, &verdicts, effect);
         }
@@ -308,23 +324,25 @@ impl Expected {
     }
 
     /// Turns the write away from the rows that have taken keys unseen by its author.
-    fn misdirect(&mut self, position: u64, write: &mut Opened, writer: &mut ModelWriter) {
-        let (state, spans) = (self.at(position).clone(), write.parts.len() > 1);
-        for (&audience, opened) in &mut write.parts {
-            let Some(part) = opened else { continue };
-            let (now, sent) = ((&self.numbering, &state), (audience, &part.clone()));
-            let missed = self.keys.misdirect(now, sent, &mut part.changes);
-            if missed == Missed::AReplacement
-                && part.terms.purpose == WritePurpose::Edit
-                && (!spans || audience == Audience::Store)
-                || meets_an_unseen_child(now, sent)
+    fn misdirect(
+        &mut self,
+        position: u64,
+        meanings: &Meanings,
+        write: &mut Opened,
+        writer: &mut ModelWriter,
+    ) {
+        let now = (&self.numbering, &self.at(position).clone());
+        for (&audience, part) in &mut write.parts {
+            if let Some(part) = part
+                && self
+                    .identities
+                    .misdirect(now, (audience, meanings), &mut part.changes)
             {
-                *opened = None;
-            } else if missed != Missed::Nothing {
                 self.events
                     .push("write to a key that has passed to another row");
-                self.keys
-                    .misdirect(now, sent, writer.returned.entry(audience).or_default());
+                let returned = writer.returned.entry(audience).or_default();
+                self.identities
+                    .misdirect(now, (audience, meanings), returned);
             }
         }
     }
@@ -398,7 +416,8 @@ impl Expected {
         }
         if rewrite.is_delete() {
             let id = WriteId(position.to_be_bytes());
-            self.versions.follow(&self.numbering, id, &before, &after);
+            self.versions
+                .follow(&self.numbering, (id, &BTreeSet::new()), &before, &after);
         }
     }
 
@@ -415,14 +434,20 @@ impl Expected {
     }
 
     /// A part that insists on what has changed loses, as one that does not open does.
-    fn without_stale_parts(&self, position: u64, write: &Opened, translated: &Opened) -> Opened {
+    fn without_stale_parts(
+        &self,
+        position: u64,
+        (write, meanings): (&Opened, &Meanings),
+        translated: &Opened,
+    ) -> Opened {
+        let is_another = |place: &_| self.identities.misses(meanings, place);
         let (mut left, now) = (translated.clone(), (&self.numbering, self.at(position)));
         for (&audience, part) in &write.parts {
             let is_guarded = write.parts.len() > 1 && audience != Audience::Store;
-            if part
-                .as_ref()
-                .is_some_and(|part| self.versions.is_stale(now, audience, part, is_guarded))
-            {
+            if part.as_ref().is_some_and(|part| {
+                self.versions
+                    .is_stale(now, (audience, part), is_guarded, is_another)
+            }) {
                 left.parts.insert(audience, None);
             }
         }

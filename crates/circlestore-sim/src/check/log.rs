@@ -431,9 +431,6 @@ impl Checker {
             {
                 let forgets = write.parts().map(|it| (position, it.audience, through.0));
                 expected.records.forgets.extend(forgets);
-                write
-                    .parts()
-                    .for_each(|it| expected.keys.forget(it.audience, through.0));
             }
         }
         self.expected = Some(expected);

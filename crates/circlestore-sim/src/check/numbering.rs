@@ -184,6 +184,12 @@ impl Numbered {
             .map(|(number, it)| (number, &it.0))
     }
 
+    pub fn number_of(&self, name: &str) -> Option<usize> {
+        self.kept_columns()
+            .find(|it| it.1.name == name)
+            .map(|it| it.0)
+    }
+
     /// A column's place among the values of an insert.
     pub fn place_in_inserts(&self, number: usize) -> usize {
         let earlier = self.columns[..number].iter();

@@ -11,7 +11,7 @@ use circlestore::{Audience, UserId, Value};
 use circlestore_rows::{OpenedPart, RowChange};
 use rusqlite::{Connection, ErrorCode, params_from_iter, types::Value as Stored};
 
-use super::permissions::ModelWriter;
+use super::{numbering::Numbering, permissions::ModelWriter};
 use crate::catalog::{ModelCatalog, ModelColumn, ModelRow, ModelTable, with_hidden_keys};
 
 /// Why parts did not apply.
@@ -61,6 +61,8 @@ pub struct Oracle {
     /// the column has been dropped.
     pub(super) given_up: Vec<(Option<String>, String)>,
     pub(super) writer: ModelWriter,
+    /// How the write that is being decided numbers tables and columns.
+    pub(super) numbering: Numbering,
     /// Whether the store has format 6 at the write that is being decided.
     pub(super) is_in_format_6: bool,
     /// Everyone who has ever joined.
@@ -87,8 +89,10 @@ impl Oracle {
             rusqlite::config::DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER,
             false,
         )?;
+        let catalog = ModelCatalog::read(&connection)?;
         Ok(Self {
-            catalog: ModelCatalog::read(&connection)?.into(),
+            numbering: Numbering::new(&catalog),
+            catalog: catalog.into(),
             connection,
             given_up: Vec::new(),
             writer: ModelWriter::default(),
@@ -200,7 +204,7 @@ impl Oracle {
         parts: &[(Audience, &OpenedPart)],
         orphan_rule: bool,
     ) -> Result<Effect, LossCause> {
-        let (mut settled, mut merged_inserts) = (Vec::new(), 0);
+        let (mut settled, mut passing, mut merged_inserts) = (Vec::new(), Vec::new(), 0);
         let mut authors = self.has_write_rules().then(|| self.authors()).transpose()?;
         for &(audience, part) in parts {
             if let Some(authors) = &mut authors {
@@ -211,6 +215,10 @@ impl Oracle {
             }
             let part = self.settle_reads(audience, part, orphan_rule)?;
             let mut part = part.ok_or(LossCause::Lost)?;
+            let passed = self.join_replacements(audience, &mut part)?;
+            if !passed.is_empty() {
+                passing.push((settled.len(), passed, self.rows()?));
+            }
             merged_inserts += self.merge_inserts(audience, &mut part)?;
             if let Some(authors) = &authors {
                 self.require(
@@ -315,6 +323,12 @@ impl Oracle {
         postponed
             .into_iter()
             .try_for_each(|(edit, rest)| self.update(edit, &rest))?;
+        for (index, passed, before) in passing {
+            self.require(
+                !self.hands_over_a_child(parts[index], &passed, &before)?,
+                "replacement that would hand over a child",
+            )?;
+        }
         for (audience, _) in parts {
             self.require(
                 self.permits_discarding(*audience)?,

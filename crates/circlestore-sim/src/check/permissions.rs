@@ -57,6 +57,16 @@ fn key_of(row: &ModelRow) -> RowKey {
     (row.audience, row.table.clone(), row.id.clone())
 }
 
+/// Whether the part inserts another row under the key that it deletes.
+fn is_replaced(delete: &RowChange, table: &ModelTable, part: &OpenedPart) -> bool {
+    let key = super::identities::key_of(table, delete);
+    let mut inserts = part
+        .changes
+        .iter()
+        .filter(|it| it.kind() == "insert" && it.table() == delete.table());
+    inserts.any(|it| super::identities::key_of(table, it) == key)
+}
+
 pub fn first_name(table: &str) -> &str {
     table.trim_end_matches("_b")
 }
@@ -194,6 +204,9 @@ impl Oracle {
             };
             if !is_permitted || !is_returned && users.any(|(_, value)| is_a_stranger(value)) {
                 return Ok(false);
+            }
+            if matches!(change, RowChange::Delete { .. }) && is_replaced(change, table, part) {
+                authors.remove(&key);
             }
             authors.extend(signed.map(|it| (key, it.map(str::to_owned))));
         }

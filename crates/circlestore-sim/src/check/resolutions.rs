@@ -135,6 +135,9 @@ impl Expected {
             for resolved in part.iter().flat_map(|part| part.terms.purpose.resolved()) {
                 if self.has_conflicts((resolved.0, audience)) {
                     self.resolved.insert((resolved.0, audience), position);
+                    if write.carried_over.iter().any(|it| it.0 == audience) {
+                        self.identities.carry_over(audience, resolved.0, position);
+                    }
                 }
             }
         }

@@ -11,6 +11,7 @@ use circlestore_rows::{OpenedPart, RowChange, WritePurpose};
 use super::{
     Checker,
     expected::{ConflictKind, Expected, ExpectedVerdicts, Opened},
+    identities::{Meanings, Place, literal},
     permissions::{ModelWriter, first_name},
 };
 use crate::{
@@ -48,6 +49,9 @@ struct Missed {
     audience: Audience,
     /// The table's first name, and the row's id.
     key: (String, Value),
+    /// The row that it meant there, if it named one.
+    born: Option<u64>,
+    place: Place,
     by: ModelWriter,
 }
 
@@ -146,7 +150,7 @@ impl Checker {
         self.diary.count("deleted rows forgotten");
         let forgets = self.expected.iter_mut().map(|it| &mut it.records.forgets);
         forgets.for_each(|it| it.push((position, audience, through)));
-        (self.expected.iter_mut()).for_each(|it| it.keys.forget(audience, through));
+
         Ok(())
     }
 }
@@ -342,7 +346,7 @@ impl Expected {
                 for (index, missed) in
                     later.filter(|it| it.1.audience == audience && it.1.position > at.0)
                 {
-                    let taken = self.take(missed, &mut rows);
+                    let taken = self.take(missed, at.0, &mut rows);
                     let is_restored = matches!(&part.terms.purpose, WritePurpose::Restore(Some(it)) if it.position == at);
                     used.extend((is_restored && !taken.is_empty()).then_some((audience, index)));
                     let returned = writer.returned.entry(audience).or_default();
@@ -358,7 +362,11 @@ impl Expected {
     }
 
     /// Takes the inserts of the rows that a missed delete would have reached, if it may delete them all.
-    fn take(&self, missed: &Missed, rows: &mut Vec<RowChange>) -> Vec<RowChange> {
+    fn take(&self, missed: &Missed, kept_at: u64, rows: &mut Vec<RowChange>) -> Vec<RowChange> {
+        if missed.born.is_some() && missed.born != self.identities.kept(&missed.place, kept_at).born
+        {
+            return Vec::new();
+        }
         let catalog = &self.at(u64::MAX).catalog;
         let (mut keys, mut taken) = (vec![missed.key.clone()], Vec::new());
         loop {
@@ -407,7 +415,7 @@ impl Expected {
     pub(super) fn follow_undos(
         &mut self,
         position: u64,
-        (write, writer): (&Opened, &ModelWriter),
+        (write, meanings, writer): (&Opened, &Meanings, &ModelWriter),
         used: &[(Audience, usize)],
         verdicts: &ExpectedVerdicts,
     ) {
@@ -480,15 +488,22 @@ impl Expected {
                         .get(usize::from(table.0))
                         .zip(key.first())
                     && let content = serde_json::json!({ "id": id.to_json() }).to_string()
-                    && !before.rows.iter().any(|it| {
-                        it.audience == audience && it.table == table.name && it.has_key_of(&content)
-                    })
+                    && let Some((number, _)) = self.numbering.named(&table.name)
+                    && let place = (number, audience, literal(id))
+                    && (self.identities.misses(meanings, &place)
+                        || !before.rows.iter().any(|it| {
+                            it.audience == audience
+                                && it.table == table.name
+                                && it.has_key_of(&content)
+                        }))
                 {
                     self.records.has_missed.insert((position, audience));
                     self.records.missed.push(Missed {
                         position,
                         audience,
                         key: (first_name(&table.name).to_owned(), id.clone()),
+                        born: meanings.get(&(place.clone(), false)).and_then(|it| it.born),
+                        place,
                         by: writer.clone(),
                     });
                 }

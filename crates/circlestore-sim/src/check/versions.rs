@@ -4,7 +4,7 @@
 //! Tables and columns have the numbers that parts give them. A table keeps versions if it has had a
 //! column `first_…`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore::{Audience, Value, WriteId};
 use circlestore_rows::{OpenedPart, RowChange};
@@ -12,6 +12,7 @@ use serde_json::Value as Json;
 
 use super::{
     expected::ExpectedState,
+    identities::Place,
     numbering::{Numbered, Numbering},
 };
 use crate::catalog::ModelRow;
@@ -21,13 +22,14 @@ type Changed = (i64, Vec<usize>);
 
 /// For each row, the writes that have changed it from its insert on.
 #[derive(Default)]
-pub struct ModelVersions(BTreeMap<(usize, Audience, String), Vec<Changed>>);
+pub struct ModelVersions(BTreeMap<Place, Vec<Changed>>);
 
 impl ModelVersions {
+    /// `passed` has the keys that the write has given to other rows.
     pub fn follow(
         &mut self,
         numbering: &Numbering,
-        write: WriteId,
+        (write, passed): (WriteId, &BTreeSet<Place>),
         before: &ExpectedState,
         after: &ExpectedState,
     ) {
@@ -39,10 +41,9 @@ impl ModelVersions {
                 before.rows.iter().find(|it| it.key() == row.key()),
                 cells(table, row),
             );
-            let changes = self
-                .0
-                .entry((number, row.audience, row.id.clone()))
-                .or_default();
+            let place = (number, row.audience, row.id.clone());
+            let old = old.filter(|_| !passed.contains(&place));
+            let changes = self.0.entry(place).or_default();
             let old = old.map(|old| cells(table, old)).unwrap_or_else(|| {
                 changes.clear();
                 BTreeMap::new()
@@ -59,9 +60,9 @@ impl ModelVersions {
     pub fn is_stale(
         &self,
         (numbering, state): (&Numbering, &ExpectedState),
-        audience: Audience,
-        part: &OpenedPart,
+        (audience, part): (Audience, &OpenedPart),
         is_guarded: bool,
+        is_another: impl Fn(&Place) -> bool,
     ) -> bool {
         part.changes_and_reads().any(|(change, read)| {
             let (number, (key, values)) = match change {
@@ -86,7 +87,9 @@ impl ModelVersions {
                 .rows
                 .iter()
                 .find(|row| row.key() == (audience, &table.table.name, &id));
-            let changes = self.0.get(&(number, audience, id)).into_iter().flatten();
+            let place = (number, audience, id);
+            let row = row.filter(|_| !is_another(&place));
+            let changes = self.0.get(&place).into_iter().flatten();
             let was_read = |column: usize, version: i64| {
                 read.iter()
                     .find(|it| it.0 == column)
@@ -122,7 +125,7 @@ impl ModelVersions {
     }
 }
 
-pub(super) fn cells(table: &Numbered, row: &ModelRow) -> BTreeMap<usize, Json> {
+fn cells(table: &Numbered, row: &ModelRow) -> BTreeMap<usize, Json> {
     let values: Vec<Json> = serde_json::from_str(&row.values).unwrap_or_default();
     table
         .kept_columns()

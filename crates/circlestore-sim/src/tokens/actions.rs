@@ -79,8 +79,12 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
     let (device, mut intent) = (story.stage.device(player), Intent::default());
     let (audiences, before) = (audiences_of(&device)?, story.shown_on(player)?);
     // Rows that one write has inserted must be told apart too.
-let is_first = before.0.is_empty();
-let count = if is_first { 8 } else { [1, 1, 1, 1, 2, 3][story.stage.rng.usize(..6)] };
+    let is_first = before.0.is_empty();
+    let count = if is_first {
+        8
+    } else {
+        [1, 1, 1, 1, 2, 3][story.stage.rng.usize(..6)]
+    };
     let (mut kinds, mut may_replace_a_ward) = (Vec::new(), false);
     let outcome = device.transaction(|transaction| {
         for _ in 0..count {
@@ -90,7 +94,11 @@ let count = if is_first { 8 } else { [1, 1, 1, 1, 2, 3][story.stage.rng.usize(..
             };
             let table = story.family[story.stage.rng.usize(..story.family.len())];
             let mut author = author(story, player, (&rows, &audiences), &mut intent);
-let drawn = if is_first { author.insert(table) } else { author.statement(table) };
+            let drawn = if is_first {
+                author.insert(table)
+            } else {
+                author.statement(table)
+            };
             let Some((kind, sql)) = drawn else { continue };
             story.stage.diary.note(|| format!("r{player} runs {sql}"));
             let takes_a_wards_key = |it| before.at(it).is_some() && it.table == WARD;

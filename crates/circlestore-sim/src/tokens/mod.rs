@@ -158,7 +158,8 @@ impl Story {
     fn made(
         &mut self,
         player: usize,
-        writes: &[WriteId], mut intent: Intent,
+        writes: &[WriteId],
+        mut intent: Intent,
         before: &Rows,
     ) -> Checked {
         let (after, name) = (self.shown_on(player)?, format!("a call on r{player}"));
@@ -170,9 +171,17 @@ impl Story {
         });
         after.check_stamps(&self.tables, &name)?;
         intent.check_effect(&self.tables, &name, before, &after)?;
-        let inserted = Vec::from_iter(after.0.into_values().filter(|it| intent.inserts.contains(&it.token)));
-intent.takes.extend(inserted.iter().map(|it| it.place.clone()));
-let position = self.stage.device(player).status()?.position.0; for &id in writes {
+        let inserted = Vec::from_iter(
+            after
+                .0
+                .into_values()
+                .filter(|it| intent.inserts.contains(&it.token)),
+        );
+        intent
+            .takes
+            .extend(inserted.iter().map(|it| it.place.clone()));
+        let position = self.stage.device(player).status()?.position.0;
+        for &id in writes {
             self.writes.push(Made {
                 id,
                 player,
