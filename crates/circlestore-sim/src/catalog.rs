@@ -289,13 +289,29 @@ impl ModelCatalog {
 
     /// Whether the row's key is hidden, or is one of the store's that a circle's row could reference.
     pub fn has_fixed_key(&self, row: &ModelRow) -> bool {
-        let in_circles = self.tables.iter().filter(|it| it.in_circles);
-        let crosses = |it: &ModelReference| {
-            it.parent == row.table && it.audience.as_deref() != Some("audience")
-        };
         row.table.starts_with("keyless_")
-            || row.audience == Audience::Store
-                && in_circles.flat_map(|it| &it.references).any(crosses)
+            || row.audience == Audience::Store && self.is_under_circles(&row.table)
+    }
+
+    /// Whether a circle's row could reference the table's rows in the store.
+    pub fn is_under_circles(&self, table: &str) -> bool {
+        let in_circles = self.tables.iter().filter(|it| it.in_circles);
+        let crosses =
+            |it: &ModelReference| it.parent == table && it.audience.as_deref() != Some("audience");
+        in_circles.flat_map(|it| &it.references).any(crosses)
+    }
+
+    /// Whether a transaction that ends with these rows has put another in this one's place. Only an insert sets `origin`.
+    pub fn is_replaced(&self, row: &ModelRow, after: &BTreeSet<ModelRow>) -> bool {
+        let origin = |row: &ModelRow| {
+            let table = self.tables.iter().find(|it| it.name == row.table)?;
+            let cells: serde_json::Value = serde_json::from_str(&row.values).ok()?;
+            Some(cells[table.columns.iter().position(|it| it.name == "origin")?].clone())
+        };
+        !row.table.starts_with("upsert_")
+            && after
+                .iter()
+                .any(|it| it.key() == row.key() && origin(it) != origin(row))
     }
 
     /// Every row that a device shows its app.

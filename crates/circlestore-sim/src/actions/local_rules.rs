@@ -49,8 +49,8 @@ impl LocalRules {
     pub fn forbid_changes(&self, audiences: &[Audience], after: &BTreeSet<ModelRow>) -> bool {
         let is_written = |row: &&ModelRow| audiences.contains(&row.audience);
         let is_protected = |row: &ModelRow| match after.iter().any(|it| it.key() == row.key()) {
-            true => !self.may_update(row),
-            false => !self.may_delete(row),
+            true if !self.catalog.is_replaced(row, after) => !self.may_update(row),
+            _ => !self.may_delete(row),
         };
         let mut old = self.rows.difference(after).filter(is_written);
         let mut new = after.difference(&self.rows).filter(is_written);

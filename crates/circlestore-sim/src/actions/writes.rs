@@ -151,7 +151,8 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     };
     let counter = screens::counter(world, phone);
     let is_strict = world.rng.u8(..8) == 0;
-    let mut seen = Seen::new(writer.rows.clone());
+    let before = writer.rows.clone();
+    let mut seen = Seen::new(before.clone());
     let mut deleted = Vec::new();
     let rules = LocalRules::of(world, phone)?;
     let result = world.use_app(phone, |device| {
@@ -207,8 +208,28 @@ pub fn write_to(world: &mut World, phone: usize, audiences: &[Audience]) -> Chec
     let went_by_itself =
         |row: &ModelRow| (seen.rows().iter().chain(&deleted)).all(|it| it.key() != row.key());
     let manner = Manner::cascading(&catalog, seen.all_forms(), went_by_itself);
+    let replaces_under_circles = (before.iter()).any(|it| {
+        it.audience == Audience::Store
+            && catalog.is_under_circles(&it.table)
+            && catalog.is_replaced(it, seen.rows())
+    });
     if matches!(result, Some(Ok(_))) {
         seen.check(world, phone, &catalog)?;
+    }
+
+    if let Some(outcome) = &result
+        && replaces_under_circles
+    {
+        let error = outcome.as_ref().err().map(circlestore::Error::name);
+        ensure!(
+            error.is_some(),
+            Outcome,
+            "d{phone} replaces a row that circles may reference"
+        );
+        if error == Some("CannotReplace") {
+            world.diary.count("commit refused: CannotReplace");
+            return world.go_on(phone, Ok(()));
+        }
     }
     take_outcome(world, phone, audiences, is_forbidden, manner, result)
 }

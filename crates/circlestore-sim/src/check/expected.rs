@@ -310,7 +310,7 @@ impl Expected {
         if write.migration.is_none() {
             let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
             self.versions
-                .follow(&self.numbering, (write.id, &passed), &before, &after);
+                .follow(&self.numbering, write.id, &before, &after);
             self.owe_stranded(position, stranded, &verdicts);
             self.owe_casualties(position, &translated, &verdicts, effect);
         }
@@ -416,8 +416,7 @@ impl Expected {
         }
         if rewrite.is_delete() {
             let id = WriteId(position.to_be_bytes());
-            self.versions
-                .follow(&self.numbering, (id, &BTreeSet::new()), &before, &after);
+            self.versions.follow(&self.numbering, id, &before, &after);
         }
     }
 

@@ -498,7 +498,6 @@ impl Checker {
             );
             let is_kept = match (item.content.as_array(), kept.as_array()) {
                 (Some(before), Some(now)) => {
-                    let now = &without_replaced_rows(before, now);
                     let has_every_value = markers(&made) == markers(&content);
                     let manner = match &item.made {
                         Made::Write { manner, .. } => manner,
@@ -1167,24 +1166,4 @@ impl Checker {
         );
         Ok(())
     }
-}
-
-/// A row that a write has put in another's place was sent as an update, and is kept as a delete and an insert.
-fn without_replaced_rows(
-    made: &[serde_json::Value],
-    kept: &[serde_json::Value],
-) -> Vec<serde_json::Value> {
-    let has = |all: &[serde_json::Value], kind: &str, like: &serde_json::Value| {
-        all.iter().any(|it| {
-            it["change"] == kind
-                && it["audience"] == like["audience"]
-                && crate::catalog::key_in(&it["content"])
-                    == crate::catalog::key_in(&like["content"])
-                && (kind == "update" || it["table"] == like["table"])
-        })
-    };
-    let is_replaced = |it: &serde_json::Value| {
-        it["change"] == "delete" && has(kept, "insert", it) && has(made, "update", it)
-    };
-    kept.iter().filter(|it| !is_replaced(it)).cloned().collect()
 }

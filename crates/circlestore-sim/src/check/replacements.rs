@@ -99,8 +99,9 @@ impl Oracle {
         before: &BTreeSet<ModelRow>,
     ) -> rusqlite::Result<bool> {
         let has_passed = |table: &str, id: &str| passed.contains(&(table.into(), id.into()));
-        let is_under_circles =
-            |row: &ModelRow| !row.table.starts_with("keyless_") && self.catalog.has_fixed_key(row);
+        let is_under_circles = |row: &ModelRow| {
+            audience == Audience::Store && self.catalog.is_under_circles(&row.table)
+        };
         let own = || before.iter().filter(|it| it.audience == audience);
         if own().any(|it| has_passed(&it.table, &it.id) && is_under_circles(it)) {
             return Ok(true);

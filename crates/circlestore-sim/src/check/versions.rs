@@ -4,7 +4,7 @@
 //! Tables and columns have the numbers that parts give them. A table keeps versions if it has had a
 //! column `first_…`.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use circlestore::{Audience, Value, WriteId};
 use circlestore_rows::{OpenedPart, RowChange};
@@ -25,11 +25,11 @@ type Changed = (i64, Vec<usize>);
 pub struct ModelVersions(BTreeMap<Place, Vec<Changed>>);
 
 impl ModelVersions {
-    /// `passed` has the keys that the write has given to other rows.
+    /// A key's version goes on through a replacement.
     pub fn follow(
         &mut self,
         numbering: &Numbering,
-        (write, passed): (WriteId, &BTreeSet<Place>),
+        write: WriteId,
         before: &ExpectedState,
         after: &ExpectedState,
     ) {
@@ -42,7 +42,7 @@ impl ModelVersions {
                 cells(table, row),
             );
             let place = (number, row.audience, row.id.clone());
-            let old = old.filter(|_| !passed.contains(&place));
+
             let changes = self.0.entry(place).or_default();
             let old = old.map(|old| cells(table, old)).unwrap_or_else(|| {
                 changes.clear();

@@ -32,8 +32,10 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
             )
         }
         ([[tokens], ..], 0) => format!("INSERT INTO item (up, meant) VALUES ('{key}', {tokens})"),
-        // Here that is an edit, which takes the children that its author sees.
-        ([[tokens], ..], 1) => {
+        // Here that is an edit. It takes the children that its author sees, which makes it strict.
+        ([[tokens], ..], 1)
+            if key != LASTING || select::<1>(&device, "SELECT up FROM item", &[])?.is_empty() =>
+        {
             format!("REPLACE INTO basket VALUES ('{key}', {tokens}, {tokens}, {serial})")
         }
         (_, 2) if key != LASTING => format!("DELETE FROM basket WHERE k = '{key}'"),
