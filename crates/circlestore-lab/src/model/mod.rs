@@ -6,7 +6,9 @@
 //! format of a change with Circlestore, and none of the fold.
 //!
 //! It follows every schema. A write that it cannot judge, of a kind that no workload makes, ends the
-//! run with an error.
+//! run with an error. No workload gives a key to a second row, so a key is a row's identity here.
+//! The model ignores the identities that parts name, and a writer that names a wrong one differs
+//! from it.
 
 mod rules;
 
@@ -15,7 +17,7 @@ use std::{collections::HashSet, path::Path};
 use anyhow::{Result, ensure};
 use circlestore::{
     Audience, CircleId, Value, WriteId,
-    schema::{ColumnId, OnDelete, Schema, Table, quote},
+    schema::{ColumnId, OnDelete, Schema, Table, TableId, quote},
 };
 use circlestore_rows::{OpenedPart, Read, RowChange, WritePurpose};
 use rusqlite::{ErrorCode, ffi::SQLITE_CONSTRAINT_FOREIGNKEY, params_from_iter};
@@ -43,6 +45,8 @@ pub struct Model<'a> {
     schema: &'a Schema,
     database: Plain,
     lost: HashSet<(Audience, WriteId)>,
+    /// The keys that writes have deleted by name.
+    deleted: HashSet<(Audience, TableId, String)>,
 }
 
 /// What SQLite said to one statement.
@@ -96,6 +100,7 @@ impl<'a> Model<'a> {
             schema,
             database,
             lost: HashSet::new(),
+            deleted: HashSet::new(),
         })
     }
 
@@ -116,6 +121,7 @@ impl<'a> Model<'a> {
                 !part.terms.strict && part.terms.purpose == WritePurpose::Edit,
                 "plain SQLite cannot judge a strict write, a move or a restore"
             );
+            self.require_new_keys(*audience, part)?;
             let is_forbidden = |change: &RowChange| {
                 self.schema[change.table()].rules().admins_write && !write.by_admin
             };
@@ -137,6 +143,31 @@ impl<'a> Model<'a> {
             }
         }
         Ok(losses)
+    }
+
+    fn require_new_keys(&mut self, audience: Audience, part: &OpenedPart) -> Result<()> {
+        for change in &part.changes {
+            let (table, place) = (&self.schema[change.table()], |key| {
+                (audience, change.table(), format!("{key:?}"))
+            });
+            match change {
+                RowChange::Delete { key, .. } => _ = self.deleted.insert(place(key.clone())),
+                RowChange::Insert { values, .. } if !self.deleted.is_empty() => {
+                    let sent = (0..table.columns.len()).filter(|id| {
+                        !table.columns[*id].generated && !table.is_audience_column(*id)
+                    });
+                    let key = sent.zip(values).filter(|(id, _)| table.is_key(*id));
+                    ensure!(
+                        !self
+                            .deleted
+                            .contains(&place(key.map(|it| it.1.clone()).collect())),
+                        "plain SQLite cannot tell apart two rows that have had one key"
+                    );
+                }
+                RowChange::Insert { .. } | RowChange::Update { .. } => {}
+            }
+        }
+        Ok(())
     }
 
     pub fn contents(&self) -> Result<Contents> {
