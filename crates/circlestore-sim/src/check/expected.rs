@@ -20,6 +20,7 @@ use super::{
     oracle::{Effect, Oracle},
     permissions::ModelWriter,
     resolutions::KeptRow,
+    returns::Taken,
     rewrites::{ModelRewrite, ModelRewrites},
     undos::{ModelRecords, ShownRecord},
     versions::ModelVersions,
@@ -92,7 +93,7 @@ pub type ExpectedVerdicts = BTreeMap<Audience, bool>;
 
 pub struct Expected {
     outsider: Oracle,
-    insider: Oracle,
+    pub(super) insider: Oracle,
     pub numbering: Numbering,
     /// The numbering after each migration, since conflicts keep the names of their time.
     pub(super) numberings: BTreeMap<u64, Numbering>,
@@ -114,6 +115,8 @@ pub struct Expected {
     /// The position of the write that took each place's conflicts away.
     pub(super) resolved: BTreeMap<(u64, Audience), u64>,
     pub(super) records: ModelRecords,
+    /// By the position of the delete, and the circle.
+    pub(super) taken: BTreeMap<(u64, Audience), Taken>,
     /// The position from which the store has format 6.
     pub format_6_from: Option<u64>,
     pub orphans: usize,
@@ -154,6 +157,7 @@ impl Expected {
             may_keep: BTreeSet::new(),
             resolved: BTreeMap::new(),
             records: ModelRecords::default(),
+            taken: BTreeMap::new(),
             format_6_from: None,
             orphans: 0,
             spared: 0,
@@ -312,7 +316,15 @@ impl Expected {
             self.versions
                 .follow(&self.numbering, write.id, &before, &after);
             self.owe_stranded(position, stranded, &verdicts);
+            self.note_taken(position, &effect.settled);
             self.owe_casualties(position, &translated, &verdicts, effect);
+            if verdicts.get(&Audience::Store) == Some(&true) {
+                let before = self.at(position).clone();
+                self.return_with_parents(position, &translated)?;
+                let after = self.at(position).clone();
+                self.versions
+                    .follow(&self.numbering, write.id, &before, &after);
+            }
         }
         self.spared += spared.len();
         for circle in spared {
@@ -321,6 +333,16 @@ impl Expected {
             verdicts.insert(circle, true);
         }
         Ok(verdicts)
+    }
+
+    /// Takes the circles' rows at a position from the oracle again.
+    pub(super) fn note_state(&mut self, position: u64) -> Checked<ExpectedState> {
+        let state = ExpectedState {
+            rows: self.insider.rows()?.into(),
+            ..self.at(position).clone()
+        };
+        self.states.insert(position, state.clone());
+        Ok(state)
     }
 
     /// Turns the write away from the rows that have taken keys unseen by its author.

@@ -407,6 +407,20 @@ impl ModelIdentities {
         passed
     }
 
+    /// A circle's row or reference has returned with its parent.
+    pub fn follow_return(
+        &mut self,
+        numbering: &Numbering,
+        meanings: &Meanings,
+        after: &ExpectedState,
+    ) {
+        let before = std::mem::take(&mut self.holders);
+        self.hold(numbering, after, |place| {
+            let meant = before.get(place).or(meanings.get(&(place.clone(), true)));
+            meant.and_then(|it| it.born).unwrap_or_default()
+        });
+    }
+
     fn parents_of(&self, numbering: &Numbering, row: &ModelRow) -> BTreeMap<Link, Born> {
         let Some((_, table)) = numbering.named(&row.table) else {
             return BTreeMap::new();

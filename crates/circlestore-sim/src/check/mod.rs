@@ -28,6 +28,7 @@ mod readers;
 mod rejections;
 mod replacements;
 mod resolutions;
+mod returns;
 mod revoked;
 mod rewrites;
 mod routes;

@@ -6,6 +6,7 @@ use circlestore::{Audience, Value};
 use circlestore_rows::{OpenedPart, RowChange};
 use serde_json::Value as Json;
 
+use super::identities::{key_of, literal};
 use crate::catalog::{ModelCatalog, ModelRow};
 
 impl ModelCatalog {
@@ -66,7 +67,7 @@ impl ModelCatalog {
         parents
     }
 
-    /// The rows once a part's changes have been made, and before any delete action. Only texts are kept exactly.
+    /// The rows once a part's changes have been made, and before any delete action.  Generated columns do not follow.
     pub(super) fn with_changes(
         &self,
         rows: &BTreeSet<ModelRow>,
@@ -79,24 +80,20 @@ impl ModelCatalog {
                 continue;
             };
             let place_of = |name: &str| table.columns.iter().position(|it| it.name == name);
-            let (key, written): (_, Vec<(usize, &Value)>) = match change {
-                RowChange::Insert { values, .. } => (
-                    values,
-                    table
-                        .plain_columns()
-                        .filter_map(|it| place_of(&it.name))
-                        .zip(values)
-                        .collect(),
-                ),
-                RowChange::Update { key, values, .. } => {
-                    (key, values.iter().map(|(id, value)| (*id, value)).collect())
+            let named = Value::from(audience.to_string());
+            let written: Vec<(usize, &Value)> = match change {
+                RowChange::Insert { values, .. } => table
+                    .plain_columns()
+                    .filter_map(|it| place_of(&it.name))
+                    .zip(values)
+                    .chain(place_of("audience").zip(Some(&named)))
+                    .collect(),
+                RowChange::Update { values, .. } => {
+                    values.iter().map(|(id, value)| (*id, value)).collect()
                 }
-                RowChange::Delete { key, .. } => (key, Vec::new()),
+                RowChange::Delete { .. } => Vec::new(),
             };
-            let id = format!(
-                "'{}'",
-                key.first().and_then(Value::as_text).unwrap_or_default()
-            );
+            let id = key_of(table, change).map(literal).unwrap_or_default();
             let old = rows
                 .iter()
                 .find(|it| it.key() == (audience, &*table.name, &*id))
@@ -108,7 +105,7 @@ impl ModelCatalog {
             };
             for (place, value) in written {
                 if let Some(cell) = values.get_mut(place) {
-                    *cell = value.as_text().into();
+                    *cell = value.to_json();
                 }
             }
             let (table, values) = (table.name.clone(), Json::from(values).to_string());

@@ -11,7 +11,10 @@ use circlestore::{Audience, UserId, Value};
 use circlestore_rows::{OpenedPart, RowChange};
 use rusqlite::{Connection, ErrorCode, params_from_iter, types::Value as Stored};
 
-use super::{numbering::Numbering, permissions::ModelWriter};
+use super::{
+    numbering::Numbering,
+    permissions::{ModelWriter, first_name},
+};
 use crate::catalog::{ModelCatalog, ModelColumn, ModelRow, ModelTable, with_hidden_keys};
 
 /// Why parts did not apply.
@@ -43,6 +46,8 @@ pub struct Effect {
     pub orphans: usize,
     /// How many inserts were merged into a row that had their key.
     pub merged_inserts: usize,
+    /// The parts, with plain values for their amounts, and updates for their replacements and merged inserts.
+    pub settled: Vec<(Audience, OpenedPart)>,
 }
 
 /// One change, in the names of the catalog.
@@ -170,6 +175,30 @@ impl Oracle {
         orphan_rule: bool,
     ) -> rusqlite::Result<Option<Effect>> {
         self.attempt(parts, orphan_rule, true)
+    }
+
+    /// For a change that nobody has asked for.
+    pub(super) fn apply_without_rules(
+        &mut self,
+        audience: Audience,
+        part: &OpenedPart,
+    ) -> rusqlite::Result<bool> {
+        let writer = ModelWriter {
+            returned: [(audience, part.changes.clone())].into(),
+            ..ModelWriter::default()
+        };
+        let all = self
+            .catalog
+            .tables
+            .iter()
+            .map(|it| first_name(&it.name).to_owned());
+        let (writer, unruled) = (
+            std::mem::replace(&mut self.writer, writer),
+            std::mem::replace(&mut self.unruled, all.collect()),
+        );
+        let effect = self.apply(&[(audience, part)], false);
+        (self.writer, self.unruled) = (writer, unruled);
+        Ok(effect?.is_some())
     }
 
     pub fn would_apply(
@@ -319,6 +348,7 @@ impl Oracle {
             }
         }
         effect.merged_inserts = merged_inserts;
+        effect.settled = settled.clone();
         effect.orphans = self.settle_missing_parents(orphan_rule)?;
         postponed
             .into_iter()

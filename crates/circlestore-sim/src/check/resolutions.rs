@@ -92,27 +92,52 @@ impl Expected {
         write: &Opened,
         rows: &BTreeMap<Audience, Vec<KeptRow>>,
     ) -> BTreeMap<Audience, Vec<RowChange>> {
-        let mut only_those = write.clone();
-        only_those.parts.clear();
-        for (&audience, rows) in rows {
-            let mut part = OpenedPart::default();
-            for (at, [table, content]) in rows
+        let inserts = |(&audience, rows): (&Audience, &Vec<KeptRow>)| {
+            let kept = rows
                 .iter()
-                .filter(|(at, _)| self.has_conflicts((*at, audience)))
-            {
-                let then = self.numberings.range(..=at).next_back();
-                let mut insert = Vec::from_iter(
-                    then.and_then(|(_, then)| self.numbering.insert_of(then, table, content)),
-                );
-                self.rewrites.convert_since(*at, &mut insert);
-                part.changes.extend(insert);
-            }
-            only_those.parts.insert(audience, Some(part));
-        }
-        let parts = self.numbering.translate(&only_those).0.parts.into_iter();
-        parts
-            .filter_map(|(audience, part)| Some((audience, part?.changes)))
-            .collect()
+                .filter(|(at, _)| self.has_conflicts((*at, audience)));
+            (
+                audience,
+                kept.filter_map(|it| self.conflict_as_insert(write, audience, it))
+                    .collect(),
+            )
+        };
+        rows.iter().map(inserts).collect()
+    }
+
+    pub(super) fn conflict_as_insert(
+        &self,
+        write: &Opened,
+        audience: Audience,
+        (at, [table, content]): &KeptRow,
+    ) -> Option<RowChange> {
+        let (_, then) = self.numberings.range(..=at).next_back()?;
+        let mut insert = [self.numbering.insert_of(then, table, content)?];
+        self.rewrites.convert_since(*at, &mut insert);
+        self.in_the_oracles_numbers(write, audience, insert.into_iter().next()?)
+    }
+
+    pub(super) fn in_the_oracles_numbers(
+        &self,
+        write: &Opened,
+        audience: Audience,
+        change: RowChange,
+    ) -> Option<RowChange> {
+        let part = OpenedPart {
+            changes: vec![change],
+            ..OpenedPart::default()
+        };
+        let alone = Opened {
+            parts: [(audience, Some(part))].into(),
+            ..write.clone()
+        };
+        self.numbering
+            .translate(&alone)
+            .0
+            .parts
+            .remove(&audience)??
+            .changes
+            .pop()
     }
 
     pub(super) fn follow_resolutions(
@@ -149,7 +174,7 @@ impl Expected {
             .is_some_and(|&position| position <= by)
     }
 
-    fn has_conflicts(&self, place: (u64, Audience)) -> bool {
+    pub(super) fn has_conflicts(&self, place: (u64, Audience)) -> bool {
         (self.owed.contains_key(&place) || self.may_keep.contains(&place))
             && !self.resolved.contains_key(&place)
     }

@@ -13,6 +13,7 @@ use super::{
     expected::{ConflictKind, Expected, ExpectedVerdicts, Opened},
     identities::{Meanings, Place, literal},
     permissions::{ModelWriter, first_name},
+    resolutions::KeptRow,
 };
 use crate::{
     catalog::{ModelRow, ModelTable, key_in, select},
@@ -28,7 +29,7 @@ const SHOWN: &str = "SELECT audience, ordinal, author, kept_from, table_name, ch
 #[derive(Clone)]
 pub struct ShownRecord {
     /// The delete's position.
-    deleted_at: u64,
+    pub(super) deleted_at: u64,
     /// How long the log was.
     shown_at: u64,
     deleter: String,
@@ -38,6 +39,35 @@ pub struct ShownRecord {
     table: String,
     is_a_row: bool,
     content: String,
+}
+
+impl ShownRecord {
+    /// That of the references which a delete in the store has nulled in a circle's row.
+    pub(super) fn of_references(position: u64, table: &str, content: String) -> Self {
+        Self {
+            deleted_at: position,
+            shown_at: position,
+            deleter: String::new(),
+            kept_from: position,
+            as_of: position,
+            table: table.into(),
+            is_a_row: false,
+            content,
+        }
+    }
+
+    fn is_about_the_same_as(&self, other: &Self) -> bool {
+        let about = |it: &Self| {
+            let content = serde_json::from_str(&it.content).unwrap_or_default();
+            (
+                it.deleted_at,
+                it.is_a_row,
+                first_name(&it.table).to_owned(),
+                key_in(&content).clone(),
+            )
+        };
+        about(self) == about(other)
+    }
 }
 
 /// Each time that an app was shown a record, by its position, audience and ordinal.
@@ -59,6 +89,8 @@ struct Missed {
 #[derive(Default)]
 pub(super) struct ModelRecords {
     spent: BTreeSet<(u64, Audience, u32)>,
+    /// The references that have returned with their parents, which spends their records too.
+    pub(super) set_again: Vec<(Audience, ShownRecord)>,
     /// Each `Forget`: its position and audience, and the position that it names.
     pub(super) forgets: Vec<(u64, Audience, u64)>,
     missed: Vec<Missed>,
@@ -176,6 +208,9 @@ impl Expected {
                     is_late = true;
                     continue;
                 };
+                let is_spent = is_spent
+                    || (self.records.set_again.iter())
+                        .any(|it| it.0 == audience && it.1.is_about_the_same_as(record));
                 self.events
                     .extend(is_spent.then_some("undo that another has overtaken"));
                 is_late |= is_spent;
@@ -298,7 +333,11 @@ impl Expected {
             && (self.nulled(place, record).iter()).any(|it| is_to_the_store(&it.1))
     }
 
-    fn reversal(&self, place: (u64, Audience), record: &ShownRecord) -> Option<RowChange> {
+    pub(super) fn reversal(
+        &self,
+        place: (u64, Audience),
+        record: &ShownRecord,
+    ) -> Option<RowChange> {
         let (_, then) = self.numberings.range(..=record.as_of).next_back()?;
         let mut change = [match record.is_a_row {
             true => (self.numbering).insert_of(then, &record.table, &record.content)?,
@@ -359,6 +398,32 @@ impl Expected {
         let left_out = used.iter().map(|_| "restore that leaves out a deleted row");
         self.events.extend(left_out);
         used
+    }
+
+    /// The same for rows that are about to return with their parents. Returns the missed deletes that it would use up.
+    pub(super) fn leave_out_missed(
+        &self,
+        (at, audience): (u64, Audience),
+        rows: &mut Vec<(RowChange, KeptRow)>,
+    ) -> BTreeSet<usize> {
+        let mut inserts = Vec::from_iter(rows.iter().map(|it| it.0.clone()));
+        let later = self
+            .records
+            .missed
+            .iter()
+            .enumerate()
+            .filter(|it| it.1.audience == audience && it.1.position > at);
+        let used = later
+            .filter(|it| !self.take(it.1, at, &mut inserts).is_empty())
+            .map(|it| it.0)
+            .collect();
+        rows.retain(|it| inserts.contains(&it.0));
+        used
+    }
+
+    pub(super) fn use_up_missed(&mut self, used: &BTreeSet<usize>) {
+        let mut indexes = 0..;
+        (self.records.missed).retain(|_| indexes.next().is_some_and(|it| !used.contains(&it)));
     }
 
     /// Takes the inserts of the rows that a missed delete would have reached, if it may delete them all.
@@ -424,8 +489,7 @@ impl Expected {
             .filter(|it| verdicts[&it.0])
             .map(|it| it.1)
             .collect();
-        let mut indexes = 0..;
-        (self.records.missed).retain(|_| indexes.next().is_some_and(|it| !used.contains(&it)));
+        self.use_up_missed(&used);
         let before = self.at(position - 1).clone();
         for (&audience, part) in write.parts.iter().filter(|it| verdicts[it.0]) {
             let Some(part) = part else { continue };
