@@ -20,8 +20,7 @@ use crate::{
     violation::{Checked, ensure},
 };
 
-const SHOWN: &str = "SELECT audience, ordinal, author, kept_from, table_name, change, circlestore_deleted(content),
-      hex(substr(content, max(1, length(content) - 15)))
+const SHOWN: &str = "SELECT audience, ordinal, author, kept_from, table_name, change, circlestore_deleted(content), hex(content)
     FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
     WHERE position = ? AND change IN ('delete', 'update')";
 
@@ -113,15 +112,13 @@ fn named_by(part: &OpenedPart) -> impl Iterator<Item = (u64, u32)> {
     })
 }
 
-/// The last number of a record's bytes, which are given in hexadecimal.
-fn last_number(hex: &str) -> u64 {
-    let byte = |at| u64::from_str_radix(&hex[at..at + 2], 16).unwrap_or(0);
+/// The position whose names a record has. Its bytes are given in hexadecimal.
+fn as_of(hex: &str) -> u64 {
+    type Cells = Vec<(usize, Value)>;
+    type Start = (u16, Cells, Cells, Option<(bool, bool)>, u64);
+    let byte = |at| u8::from_str_radix(&hex[at..at + 2], 16).unwrap_or(0);
     let bytes: Vec<_> = (0..hex.len()).step_by(2).map(byte).collect();
-    let number = bytes
-        .split_inclusive(|it| *it < 128)
-        .next_back()
-        .unwrap_or(&[]);
-    number.iter().rfold(0, |sum, it| sum << 7 | it & 127)
+    postcard::take_from_bytes::<Start>(&bytes).map_or(0, |(start, _)| start.4)
 }
 
 impl Checker {
@@ -145,7 +142,7 @@ impl Checker {
                 shown_at: self.log.len() as u64,
                 deleter,
                 kept_from: kept_from.parse().unwrap_or_default(),
-                as_of: last_number(&bytes),
+                as_of: as_of(&bytes),
                 table,
                 is_a_row: change == "delete",
                 content,

@@ -6,7 +6,7 @@ use super::{
     ADMIN, Made, Story, WRITERS, baskets,
     intent::Intent,
     rows::Rows,
-    statements::{Author, REPLACING},
+    statements::Author,
     tables::{KeyType, WARD},
 };
 use crate::{
@@ -85,15 +85,11 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
     } else {
         [1, 1, 1, 1, 2, 3][story.stage.rng.usize(..6)]
     };
-    let (mut kinds, mut may_replace_a_ward) = (Vec::new(), false);
+    let (mut kinds, mut last) = (Vec::new(), before.clone());
     let outcome = device.transaction(|transaction| {
         for _ in 0..count {
-            let result = transaction.execute(&story.all_rows, &[])?;
-            let Ok(rows) = Rows::read(&story.tables, &result.rows) else {
-                break;
-            };
             let table = story.family[story.stage.rng.usize(..story.family.len())];
-            let mut author = author(story, player, (&rows, &audiences), &mut intent);
+            let mut author = author(story, player, (&last, &audiences), &mut intent);
             let drawn = if is_first {
                 author.insert(table)
             } else {
@@ -101,11 +97,10 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
             };
             let Some((kind, sql)) = drawn else { continue };
             story.stage.diary.note(|| format!("r{player} runs {sql}"));
-            let takes_a_wards_key = |it| before.at(it).is_some() && it.table == WARD;
-            may_replace_a_ward |= table == WARD
-                && (REPLACING.contains(&kind) || intent.takes.iter().any(takes_a_wards_key));
             kinds.push(kind);
             transaction.execute(&sql, &[])?;
+            let result = transaction.execute(&story.all_rows, &[])?;
+            last = Rows::read(&story.tables, &result.rows).expect("no statement repeats a token");
         }
         Ok(())
     });
@@ -126,8 +121,7 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
                 .for_each(|it| story.stage.diary.count(format!("tokens: {it}")));
             story.made(player, &Vec::from_iter(committed.write), intent, &before)
         }
-        // Its author cannot see which circles' rows that would take.
-        Err(error) if may_replace_a_ward && error.name() == "CannotReplace" => {
+        Err(error) if may_be_refused(&before, &last, error.name()) => {
             story.stage.diary.count("tokens: replacement refused");
             story.check_unchanged(player, &before)
         }
@@ -137,6 +131,19 @@ pub fn write(story: &mut Story, player: usize) -> Checked {
             error.name()
         )),
     }
+}
+
+/// No transaction may replace a row that circles' rows can reference, or put a key's other spelling in its place.
+fn may_be_refused(before: &Rows, after: &Rows, error: &str) -> bool {
+    let mut successors = before
+        .0
+        .values()
+        .filter_map(|old| Some((old, after.at(&old.place)?)));
+    successors.any(|(old, new)| match error {
+        "CannotReplace" => old.place.table == WARD && old.token != new.token,
+        "KeyIsImmutable" => old.key != new.key,
+        _ => false,
+    })
 }
 
 /// One of the writes that a query lists, and that the history has come to.

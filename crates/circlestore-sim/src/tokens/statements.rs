@@ -24,9 +24,6 @@ pub struct Author<'a> {
 /// A statement, and what kind it is.
 pub type Statement = (&'static str, String);
 
-/// The kinds of statement that put another row under a key within one write.
-pub const REPLACING: [&str; 2] = ["REPLACE", "delete and insert"];
-
 impl Author<'_> {
     /// Nothing, if the rows allow no statement of the kind that was drawn.
     pub fn statement(&mut self, table: usize) -> Option<Statement> {
@@ -40,10 +37,10 @@ impl Author<'_> {
             0..6 => Some(("edit", self.edit(&row))),
             6..8 => self.link(&row),
             8..13 => Some(("delete", self.delete(&row))),
-            13..15 => Some((REPLACING[0], format!("REPLACE {}", self.replacement(&row)))),
+            13..15 => Some(("REPLACE", format!("REPLACE {}", self.replacement(&row)))),
             15..17 => {
                 let (delete, insert) = (self.delete(&row), self.replacement(&row));
-                Some((REPLACING[1], format!("{delete}; INSERT {insert}")))
+                Some(("delete and insert", format!("{delete}; INSERT {insert}")))
             }
             _ if table == WARD || self.tables[table].key_type == KeyType::Unique => None,
             17 => self.update_key(&row),
