@@ -630,10 +630,18 @@ class Judge:
                 if row[parent] not in self.model.rows["store"][parent] or self.model.deleted_at.get((parent, row[parent]), 0) > self.floor(self.items[item["original"]]):
                     ours[change, table, key] = {**row, parent: None} if change == "update" else filled({**row, parent: None})
         added = [(name, row) for name, row in theirs.items() if not follows(*name[:2]) and not (name in ours and row.items() <= ours[name].items())]
-        lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and theirs.get(name, {}).get("label") != row.get("label")
+        later = self.labelled_later(item, aud)
+        is_overtaken = lambda change, table, key: change == "update" and (table, key) in later
+        lacking = [(name, row) for name, row in ours.items() if name[0] != "delete" and not follows(*name[:2]) and not is_overtaken(*name) and theirs.get(name, {}).get("label") != row.get("label")
                    or name[0] == "insert" and theirs.get(name, {}).keys() != row.keys() or theirs.get(name, {}).get("balance") != row.get("balance")]
         if item["shape"] != "new key":
             self.check(123, not added and not lacking, lambda: f"{where()}; in {aud} the retry lacks {short(lacking)} and adds {short(added)}")
+
+    def labelled_later(self, retry: dict, aud: str) -> set[tuple]:
+        """The rows whose label its device has set after first making the write, and before retrying it. A retry leaves those."""
+        made = lambda it: made(self.items[it["original"]]) if "original" in it else it["t"]
+        later = [it for it in self.made[retry["phone"]] if it["kind"] == "write" and made(it) > made(retry) and it["t"] < retry["t"]]
+        return {(plain(table), row.get("id")) for it in later for _, table, where, row in it["changes"] if where == aud and "label" in row}
 
     def check_effect(self, item, parts, where):
         model, kind = self.model, item["kind"]
