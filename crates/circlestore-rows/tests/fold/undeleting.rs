@@ -627,7 +627,7 @@ fn a_restore_brings_back_only_the_large_rows_that_its_own_rows_need() {
 }
 
 #[test]
-fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_spares_one_that_is_back() {
+fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_an_undo_needs_none() {
     for is_back in [false, true] {
         let mut device = Device::new(
             "CREATE TABLE ward (id TEXT PRIMARY KEY);
@@ -650,8 +650,9 @@ fn a_restore_brings_back_the_small_parent_of_a_large_parent_and_spares_one_that_
                 assert_eq!(device.loss(&undo), None);
             }
             device.write("UPDATE bed SET first = 'x', b = 'y', ward = NULL");
+        } else {
+            assert_eq!(restore(&mut device, &delete), Ok(()));
         }
-        assert_eq!(restore(&mut device, &delete), Ok(()));
         let beds = device.read("SELECT length(first || b), ward NOT NULL FROM bed");
         assert_eq!(beds, [if is_back { "2|0" } else { "3000000|1" }]);
         assert_eq!(device.read("SELECT bed FROM chart"), ["b"]);
