@@ -59,7 +59,8 @@ class View:
         self.circles = dict(ask("SELECT id, state FROM circlestore_circles"))
         self.members = set(ask("SELECT audience, user, role FROM circlestore_members"))
         self.outbox = ask("SELECT id, kind, state, error, content FROM circlestore_outbox ORDER BY seq")
-        self.conflicts = ask("SELECT * FROM circlestore_conflicts ORDER BY audience, position, ordinal")
+        # A device that gets a conflict once the store has forgotten the delete has no `parents` for it.
+        self.conflicts = ask("SELECT audience, position, ordinal, write, author, error, table_name, change, content, parts FROM circlestore_conflicts ORDER BY 1, 2, 3")
         self.deletions = ask("SELECT audience, position, change, table_name, content FROM circlestore_deletions")
         has_journal = ask("SELECT 1 FROM sqlite_master WHERE name = 'local__journal'")
         self.journal = {it for it, in ask("SELECT token FROM local__journal")} if has_journal else set()
@@ -362,7 +363,7 @@ class Judge:
         labels = {}
         changes = [it for it in item.get("changes", []) if it[1] not in ("tick", "stock", "scan")]
         for (change, table, aud, row), (seen, _, parent_label, *children) in zip(changes, item.get("saw") or []):
-            if seen and change != "insert":
+            if seen and (change != "insert" or table == "basket"):
                 labels[aud, plain(table), row["id"]] = seen.get("label")
             if parent_label:
                 labels[parent_of(aud, plain(table), row)] = parent_label
@@ -814,7 +815,9 @@ class Judge:
         theirs = {(position, kind, plain(table), row.get("id")): kept(row) for position, kind, table, content in rows for row in [tidy(json.loads(content or "{}"))] if table and plain(table) not in model.dropped}
         ours = {name: kept(row) for name, row in model.deletions[aud].items() if name[2] not in model.dropped}
         lacking = [name for name in ours if name not in theirs and (self.is_retained(name[0], settings["wall"] + look["t"]) or model.outlasts_the_retention(aud, name))]
-        wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row]
+        # The store keeps what a migration deletes from under circles, for their restores. No undo brings it back.
+        is_a_migrations = lambda at, kind, table, key, row: kind == "parent" and at in self.gone_at_migration and row in map(kept, model.ever[key])
+        wrong = [(name, row, ours.get(name)) for name, row in theirs.items() if ours.get(name) != row and not is_a_migrations(*name, row)]
         self.check((10, 122), not lacking and not wrong, lambda: f"{where()}: the deleted rows of {aud} lack {short(lacking)} and have {short(wrong)}")
 
     def check_state(self, phone, id, state, error, where):

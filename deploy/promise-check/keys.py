@@ -4,8 +4,8 @@ from typing import NamedTuple
 
 # An audience, a table and a key.
 Place = tuple[str, str, str]
-# Nothing deletes and inserts these rows, or else their inserts merge.
-NEVER_PASSED = ("tick", "note", "stock", "scan", "meta", "account", "purse", "basket")
+# Nothing deletes and inserts these rows.
+NEVER_PASSED = ("tick", "note", "stock", "scan", "meta", "account", "purse")
 
 
 class Former(NamedTuple):
