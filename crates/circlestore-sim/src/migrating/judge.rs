@@ -198,6 +198,8 @@ impl Judge {
         let is_beaten = (self.touches.iter()).any(|it| it.is_unseen_by(item) && uses(it.key));
         let follows_a_loss =
             (self.losses.iter()).any(|(at, player)| *at > item.read && *player == item.player);
+        let is_retargeted =
+            (missed.clone()).any(|it| it.to.references_code != item.shape.references_code);
         let has_cause = match error {
             "SchemaChanged" => {
                 let is_rival = |it: &Touch| it.is_unseen_by(item) && moved.contains(&it.key);
@@ -217,6 +219,10 @@ impl Judge {
                     || is_respelled && self.touches.iter().any(has_deleted_a_parent)
                     || self.touches.iter().any(is_rival)
                     || !moved.is_empty() && (follows_a_loss || has_lost_a_claim)
+            }
+            // Its parent is named by a key that the reference no longer leads to.
+            "ParentMissing" if is_retargeted && changes.iter().any(|it| it.parent().is_some()) => {
+                true
             }
             _ => is_beaten || follows_a_loss,
         };

@@ -159,7 +159,7 @@ pub struct Shape {
     /// Whether a client's primary key is `(region, id)`, and not `id` alone.
     has_wide_key: bool,
     /// Whether visits reference a client's `code`, and not its `id`.
-    references_code: bool,
+    pub references_code: bool,
     /// Whether a client's delete takes its visits, and does not null their references.
     pub cascades: bool,
     amounts: [Amount; 2],
