@@ -22,6 +22,10 @@ C7 and C14, in the checks of restores, were no part of this reading.
 **What a rejected write keeps.** The checker guessed from a write's content that it was strict, or an update of a key. The app now says so.
 A missing delete must descend from a kept one, by the rows that its transaction saw. Only a write that set nothing but a key may keep nothing but both keys.
 
+**What went with format 8's inference.** The simulation's model copied the fold's limits: UUID keys, rows with equal values, and the retention. It also counted a swap's children where it now names them.
+A rejected replacement could keep other changes than it was made with, and the promise check tried two answers for a forgotten row. [None of that is left](checking-row-identity.md).
+Seed 1300703 failed by one of that model's rules, and holds now, although its story has changed too.
+
 **Seeds 0 to 999** ran with the narrower excuses on 2fba23e5, and none failed by one of them. Seeds 47 and 536 failed, as they did without the change.
 The eight seeds that failed at 81ace2fc all held. That proves little, since the stories have changed: `passes_over` still takes any missing key for a withheld one (803782), and `expel` does not ask whether its admin would inherit the circle (800840).
 

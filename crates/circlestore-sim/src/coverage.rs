@@ -43,6 +43,8 @@ pub const REQUIRED: &[&str] = &[
     "feed: replace",
     "feed: schema",
     "feed: write",
+    "circle's reference back with its parent",
+    "circle's row back with its parent",
     "commit refused: CannotReplace",
     "commit refused: CheckFailed",
     "commit refused: CircleClosed",

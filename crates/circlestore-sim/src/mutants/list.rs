@@ -55,6 +55,15 @@ pub const MUTANTS: &[Mutant] = &[
     Mutant { name: "a-feed-misses-what-is-loaded", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/state/feed/recorder.rs", "it.set_stale(audience, true)", "it.is_stale(audience).map(drop)"),
     ]},
+    Mutant { name: "a-change-reaches-any-row-of-its-key", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/identities.rs", "if named.born.is_none() && !naming.predates_identities {", "if !naming.predates_identities {"),
+    ]},
+    Mutant { name: "a-reference-reaches-any-row-of-its-key", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/identities.rs", "if naming.following_their_rows.contains(value)", "if true || naming.following_their_rows.contains(value)"),
+    ]},
+    Mutant { name: "no-row-returns-with-its-parent", breaks: Agreement, edits: &[
+        edit("circlestore-rows/src/fold/returning.rs", "?.circles_follow_undos", "?.circles_follow_undos || true"),
+    ]},
     Mutant { name: "every-add-is-needless", breaks: Saved, edits: &[
         edit(CIRCLE, "let has_role = match role {", "let has_role = true || match role {"),
     ]},
