@@ -192,6 +192,14 @@ fn undo(story: &mut Story, player: usize) -> Checked {
     let Some(write) = any_write(story, player, sql)? else {
         return Ok(());
     };
+    // If its new parent was gone, its undo gives a row the parent from before, and leaves the new one's stamp.
+    if story
+        .intents
+        .get(&Some(write))
+        .is_some_and(|it| !it.links.is_empty())
+    {
+        return Ok(());
+    }
     let audience = (story.stage.rng.u8(..4) == 0).then_some(Audience::Store);
     let intent = Intent {
         repairs: Some(write),
