@@ -89,7 +89,7 @@ impl Checker {
                 (sight.position, &sight.ready),
                 shows_own_writes,
             )?;
-            self.check_conflicts(phone, device, &sight, &absent)?;
+            self.check_conflicts((phone, device), &sight, &absent, shows_own_writes)?;
             self.check_digests(phone, &status, &sight)?;
             self.check_last_copies(phone, device, &sight)?;
         }
@@ -275,10 +275,10 @@ impl Checker {
     /// or gone.
     fn check_conflicts(
         &mut self,
-        phone: usize,
-        device: &Device,
+        (phone, device): (usize, &Device),
         sight: &Sight,
         absent: &BTreeSet<(u64, Audience)>,
+        shows_own_writes: bool,
     ) -> Checked {
         let before = &self.watched[phone].sight;
         let after = if before.ready == sight.ready && before.position <= sight.position {
@@ -315,6 +315,19 @@ impl Checker {
             held.entry(*place).or_default();
         }
         for (place, conflicts) in held {
+            // An undecided undo hides only the rows that return with their parent. Every reader agrees on what it leaves once it has applied.
+            let is_being_undone = shows_own_writes
+                && place.1 != Audience::Store
+                && self.resolving.contains(&(phone, place.0));
+            let owed = self.expecting()?.owed.get(&place).map_or(0, Vec::len);
+            if is_being_undone
+                && conflicts.len() < owed
+                && conflicts.iter().all(|it| it.0 == "ParentDeleted")
+            {
+                self.diary
+                    .count("undecided undo that returns some of a circle's rows");
+                continue;
+            }
             check_kept(self.expecting()?, place, &conflicts).map_err(|fault| {
                 violation!(
                     Agreement,
