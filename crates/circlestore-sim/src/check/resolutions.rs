@@ -450,6 +450,16 @@ mod tests {
                 padding: Vec::new(),
             }));
             let mut restore = write(3, insert(0, deleted, ""), circle, part);
+            let mut client = circlestore_rows::Identity::default();
+            client.born = Some(WriteId(1_u64.to_be_bytes()).into());
+            for part in restore
+                .parts
+                .get_mut(&Audience::Store)
+                .into_iter()
+                .flatten()
+            {
+                part.identities.changes = [client.clone()].into_iter().collect();
+            }
             let shown = ["dose", r#"{"id":"d","client":"a"}"#].map(str::to_owned);
             restore.named_rows.insert(circle, vec![shown]);
             let verdicts = expected.decide(3, &restore)?;

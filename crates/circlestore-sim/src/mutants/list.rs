@@ -95,7 +95,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/reads.rs", "Ok(table.merges_inserts", "Ok(false && table.merges_inserts"),
     ]},
     Mutant { name: "all-devices-have-one-number", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/rosters.rs", "me.ordinal as u16", "me.ordinal.min(0) as u16"),
+        edit("circlestore/src/sync/receive/rosters.rs", "set_device_number(me.ordinal as u16)", "set_device_number(0)"),
     ]},
     Mutant { name: "a-returned-parent-keeps-its-children", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/actions.rs", "if !history.deleted_by_app &&", "if history.changed_by_action || !history.deleted_by_app &&"),
@@ -122,13 +122,13 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/state/converting/mod.rs", "others.spoiled.extend(", "Touched::new().extend("),
     ]},
     Mutant { name: "retries-write-whole-rows", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/capture/draft.rs", "&edits, &deleted, rekeyed)", "&edits, &deleted, &Rekeyed::default())"),
+        edit("circlestore-rows/src/capture/draft.rs", "&deleted, (rekeyed, &arrivals.replaced))", "&deleted, (&Rekeyed::default(), &arrivals.replaced))"),
     ]},
     Mutant { name: "spanning-writes-pass-migrations", breaks: Order, edits: &[
         edit("circlestore/src/sync/send/plan/parts.rs", "(draft, &mut guards, |it|", "(draft, &mut guards.clone(), |it|"),
     ]},
     Mutant { name: "a-row-that-breaks-a-new-rule-is-dropped", breaks: Agreement, edits: &[
-        edit(REWRITING, "failure.map_or(Ok(()), |loss| self.keep(table, &new, loss))?;", ""),
+        edit(REWRITING, "failure.map_or(Ok(()), |loss| self.keep(table, (&old, &new), loss))?;", ""),
     ]},
     Mutant { name: "children-outlive-a-row-that-is-set-aside", breaks: Agreement, edits: &[
         edit(REWRITING, "rewriting.settle_references()?;", ""),
@@ -263,7 +263,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/capture/restore.rs", "conflict.parts > audiences.len()", "conflict.parts == 0"),
     ]},
     Mutant { name: "named-rows-stay-away", breaks: Agreement, edits: &[
-        edit("circlestore-rows/src/fold/restored.rs", "redo.map(|redo| (redo.change, source))", "redo.map(|redo| (redo.change, source)).filter(|_| false)"),
+        edit("circlestore-rows/src/fold/restored.rs", "redo.map(|it| identified(it.change))", "redo.filter(|_| false).map(|it| identified(it.change))"),
     ]},
     Mutant { name: "the-last-member-may-go", breaks: Outcome, edits: &[
         edit("circlestore-protocol/src/roster/last_member.rs", "if leaving.is_empty()", "if leaving.is_empty() || remaining.is_empty()"),
