@@ -152,6 +152,8 @@ rules! {
     history_keeps_no_rows: NINE,
     /// When an undo brings rows back in the store, each circle gets back what their delete had set aside or nulled.
     circles_follow_undos: NINE,
+    /// A migration that nulls a reference supersedes an earlier delete's record of it, as a write does.
+    migrations_supersede: NINE,
     /// The fold files deleted rows, and an undo names them.
     deleted_rows_are_state: SEVEN,
     /// The store's summary also lists the tables with an audience column in which its part inserts or updates.

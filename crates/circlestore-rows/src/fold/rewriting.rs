@@ -29,6 +29,7 @@ use crate::{
         conflicts::{Conflict, Origin},
         deleted_parents::DeletedParent,
         deletions::legacy::vacated::KeyMoves,
+        deletions::superseding::cleared_by,
         earlier_rows::EarlierRows,
         edit::RowEdit,
         reference_history::{Gone, ReferenceHistory},
@@ -535,6 +536,7 @@ impl<'a> Rewriting<'a> {
         if edit.new.is_none() {
             self.confirmed.revise(self.audience, edits)?;
         }
+        self.supersede_nulled(table, edits)?;
         for (id, reference) in table.references_with_ids() {
             if edit.new.is_some() && edit.changes_any(&reference.columns) {
                 self.doubtful.insert(id);
@@ -565,6 +567,19 @@ impl<'a> Rewriting<'a> {
                     let parent = (table.id, row.clone(), self.identity_of(table, row)?);
                     self.remains.insert(Key::primary(table, row), parent);
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the undo of an earlier delete from setting a reference that has been set since, and that these edits null again.
+    fn supersede_nulled(&mut self, table: &Table, edits: &[RowEdit]) -> Result<()> {
+        for (id, row, mut columns) in cleared_by(self.tables, edits, false) {
+            // What a drop does to a record is the erasure's business.
+            columns.retain(|&it| row[it].is_null() && table.keeps(it, self.position));
+            if !columns.is_empty() && self.tables.rules_at(self.position)?.migrations_supersede {
+                (self.confirmed.filing(self.audience))
+                    .supersede([(id, row, columns)].into_iter())?;
             }
         }
         Ok(())

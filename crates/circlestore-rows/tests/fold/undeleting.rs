@@ -758,3 +758,27 @@ fn an_undo_counts_a_row_as_left_if_it_was_forgotten_beside_a_reference_that_last
     assert_eq!(device.undo(&delete, BEN), (1, 1));
     assert_eq!(device.read("SELECT id || home FROM chart"), ["outw"]);
 }
+
+#[test]
+fn an_undo_leaves_a_reference_that_was_set_since_and_that_a_migration_has_nulled_again() {
+    for migration in [
+        "DELETE FROM ward",
+        "UPDATE trolley SET ward = nullif(ward, 'x'); UPDATE chart SET home = nullif(home, 'x')",
+    ] {
+        let mut device = with_rows();
+        let delete = device.write(DELETE);
+        device.write("UPDATE trolley SET ward = 'x' WHERE id = 'u'; UPDATE chart SET home = 'x'");
+        device.migrate(migration);
+        device.undo(&delete, BEN);
+        assert_eq!(
+            device.read("SELECT ward FROM trolley ORDER BY id"),
+            ["w", "null"],
+            "{migration}"
+        );
+        assert_eq!(
+            device.read("SELECT home FROM chart WHERE id = 'out'"),
+            ["null"],
+            "{migration}"
+        );
+    }
+}

@@ -45,6 +45,8 @@ fn a_constraint_that_a_circles_row_could_break_needs_consent() {
         "UPDATE dose SET patient = 'nobody' WHERE patient IS NULL".into(),
         "ALTER TABLE dose ADD unit TEXT; UPDATE dose SET unit = note ->> 'unit'".into(),
         "ALTER TABLE dose ADD late INTEGER CHECK (late < 9); UPDATE dose SET late = hour".into(),
+        "ALTER TABLE dose ADD gap; UPDATE dose SET gap = abs(hour - 12)".into(),
+        "ALTER TABLE dose ADD same; UPDATE dose SET same = 'a' LIKE 'b' ESCAPE note".into(),
         rebuilt(COLUMNS, ", UNIQUE (circle, drug)"),
         rebuilt(COLUMNS, ", CHECK (drug <> '')"),
         rebuilt(COLUMNS, "").replacen("); INSERT", ") STRICT; INSERT", 1),

@@ -16,7 +16,7 @@ use crate::{
         Collation, ColumnId, KeyColumn, Reference, Rewrite, Schema, SchemaChecker, SchemaErrors,
         Table,
         draft::{DraftIndex, DraftTable, IndexOrigin},
-        parse::{source::SchemaSource, statement::Statement},
+        parse::{expression::can_raise, source::SchemaSource, statement::Statement},
         problem::Problem,
         report::ProblemReport,
         scratch::Scratch,
@@ -170,7 +170,7 @@ impl Change<'_> {
                 "a reference",
             ),
             (self.could_break_strict(), "STRICT"),
-            (self.reads_json(), "a function of JSON"),
+            (self.could_raise(), "an expression"),
         ];
         failures.into_iter().find(|it| it.0).map(|it| it.1)
     }
@@ -298,22 +298,24 @@ impl Change<'_> {
             && (!self.old_table.strict || outputs.any(|it| it.other_inputs().next().is_some()))
     }
 
-    /// Whether a backfill or a new generated column parses a row's text, which raises an error on one that is not JSON.
-    fn reads_json(&self) -> bool {
+    /// Whether a backfill or a new generated column can raise an error on some row's values. `||` could only on a row that is
+    /// too large already.
+    fn could_raise(&self) -> bool {
         let stages = self.rewrite.conversion.iter().flat_map(|it| &it.stages);
         let generated = self.table.shown_columns().filter(|&id| self.is_new(id));
         let formulas = generated.map(|id| self.new.draft.formula_of(id).join(" "));
-        (stages
-            .flat_map(|it| it.values.iter().cloned())
-            .chain(formulas))
-        .any(|text| {
+        let values = stages.flat_map(|it| it.values.iter().cloned());
+        values.chain(formulas).any(|text| {
             let source = SchemaSource::new(&text);
             let text = source.whole();
-            (0..text.tokens.len()).any(|at| {
-                let is_a_call = text.is(at + 1, TK_LP);
-                text.is(at, TK_PTR)
-                    || is_a_call && text.name(at).to_ascii_lowercase().starts_with("json")
-            })
+            let places = || 0..text.tokens.len();
+            let is_a_call = |at| text.is(at + 1, TK_LP);
+            let raises = |at| {
+                matches!(text.kind(at), TK_PTR | TK_ESCAPE)
+                    || text.is(at, TK_LIKE_KW) && !text.is(at + 1, TK_STRING)
+                    || is_a_call(at) && can_raise(&text.name(at))
+            };
+            places().any(raises) && places().any(|at| text.is_column(at) && !is_a_call(at))
         })
     }
 }

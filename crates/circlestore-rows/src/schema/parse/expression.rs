@@ -34,6 +34,11 @@ pub(in crate::schema) fn is_deterministic(function: &str) -> bool {
         .any(|list| listed(list, function))
 }
 
+/// Whether such a function raises an error for some arguments.
+pub(in crate::schema) fn can_raise(function: &str) -> bool {
+    listed(PARTIAL, function) || listed(DATES, function)
+}
+
 /// What is known about one or more expressions over a table's row.
 #[derive(Debug, Default)]
 pub(in crate::schema) struct Facts {
