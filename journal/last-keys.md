@@ -2,7 +2,7 @@
 
 ## The problem
 
-A removed or revoked device erases its keys, and must: a stolen phone never hears later proof. So a circle's last key has to be protected before the change is logged.
+A removed or revoked device erases its keys. So a change that would take a circle's last key is refused before it is logged. [A later page](shown-keys.md) covers members who only seem to have the keys.
 
 The check counted a member as a holder unless one of five listed cases said that she lacked a key. It looked only at an admin's revocation of others. Independent testing erased a circle without
 `--destroy` in five ways: [roster-1](bugs/roster-1-handover-to-a-user-on-hold.md), [roster-3](bugs/roster-3-signing-out-erases-a-circle.md), [roster-5](bugs/roster-5-an-ask-unguards-the-circle.md),
@@ -31,6 +31,8 @@ The roster forgets one thing: who was answered before an epoch's last asker. A m
 
 ## Silent devices
 
+This guess has been [replaced](shown-keys.md).
+
 Only a relay has times. It counts a device as silent if that has logged nothing within the retention, and has had no session on this relay. The first half is durable and the same on every relay. The second is
 in memory, so its loss errs towards keeping keys. Having every device log a sign of life would be exact, but an idle store would then grow for ever.
 
@@ -39,6 +41,8 @@ in memory, so its loss errs towards keeping keys. Having every device log a sign
 The simulation's story `handovers` mixes adds, leaves, sign-outs, revocations, holds, passes and backups under default settings. At its end some device must read all of each circle's applied notes.
 
 ## A phone that was lost lately
+
+This reasoning took rows and keys for one thing. They have since been [separated](shown-keys.md).
 
 Ben leaves a circle, or is revoked. Cleo's phone is offline in one history, and destroyed in the other. Nobody can tell which. In the first, Ben's device must erase its rows at once, and if it is revoked its keys too.
 So in the second nothing is left that opens the circle. Only giving up one of those promises helps.

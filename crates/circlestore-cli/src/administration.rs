@@ -102,7 +102,7 @@ pub fn consent(device: &Device, command: ConsentCommand, output: Output) -> Resu
             for circle in device.circles_emptied_by(id)? {
                 let name = names.get(circle.into());
                 output.text(format_args!(
-                    "It empties the circle {name}, which nobody can then read again."
+                    "It empties the circle {name}, which nobody can then read again unless this is taken back within the relay's retention."
                 ))?;
             }
             Ok(())
@@ -115,8 +115,8 @@ pub fn consent(device: &Device, command: ConsentCommand, output: Output) -> Resu
 }
 
 pub fn reinstate(device: &Device, proposal: u64, output: Output) -> Result<()> {
-    let sql =
-        "SELECT 1 FROM circlestore_proposals WHERE id = ? AND content -> 'suspended' NOT NULL";
+    let sql = "SELECT 1 FROM circlestore_proposals
+               WHERE id = ? AND (content -> 'suspended' NOT NULL OR kind IN ('revoked', 'removed'))";
     if device
         .query(sql, &[proposal.cast_signed().into()])?
         .rows
@@ -126,7 +126,7 @@ pub fn reinstate(device: &Device, proposal: u64, output: Output) -> Result<()> {
     }
     output.queued(
         device.retract_proposal(Position(proposal))?,
-        format_args!("reinstate the devices that the proposal {proposal} has suspended"),
+        format_args!("reinstate those whom the change {proposal} has shut out"),
     )
 }
 

@@ -130,7 +130,7 @@ pub enum Command {
         #[arg(long)]
         destroy: bool,
     },
-    /// Let the devices that a revocation has suspended back in
+    /// Take back a suspension, or a revocation or a removal that `consent list` still shows
     Reinstate {
         /// From `consent list`
         proposal: u64,

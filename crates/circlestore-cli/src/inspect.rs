@@ -152,6 +152,10 @@ fn change_name(change: &Change) -> &'static str {
         Change::Store(StoreChange::Propose(_)) => "propose",
         Change::Store(StoreChange::Anchor(_)) => "anchor",
         Change::Store(StoreChange::Retract(_)) => "retract",
+        Change::Store(StoreChange::Reinstate(_)) | Change::Circle(CircleChange::Reinstate(_)) => {
+            "reinstate"
+        }
+        Change::Store(StoreChange::Settle(_)) => "settle",
         Change::Store(StoreChange::Confirm(_)) | Change::Circle(CircleChange::Confirm { .. }) => {
             "confirm"
         }

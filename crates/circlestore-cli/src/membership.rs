@@ -182,7 +182,9 @@ pub fn revoke(
     for circle in &emptied {
         let name = names.get((*circle).into());
         text += &match destroy {
-            true => format!("\nIt empties the circle {name}, which nobody can then read again."),
+            true => format!(
+                "\nIt empties the circle {name}, which nobody can then read again unless this is taken back within the relay's retention."
+            ),
             false => format!("\nIt would empty the circle {name}."),
         };
     }

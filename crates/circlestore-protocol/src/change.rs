@@ -187,6 +187,8 @@ pub enum Motion {
     Consent(Option<u32>),
     /// The naming of a keeper, from format 6 on.
     Keeper(UserId),
+    /// Taking back the provisional revocation at this position, from format 9 on.
+    Reinstate(Position),
 }
 
 impl Motion {
@@ -195,7 +197,7 @@ impl Motion {
         match *self {
             Self::Admin { user, granted } => granted.then_some(user),
             Self::Keeper(user) => Some(user),
-            Self::Revoke { .. } | Self::Consent(_) => None,
+            Self::Revoke { .. } | Self::Consent(_) | Self::Reinstate(_) => None,
         }
     }
 
@@ -216,6 +218,7 @@ impl Motion {
             } => Some(Self::Admin { user, granted }),
             StoreChange::Set(Setting::Consent(users)) => Some(Self::Consent(*users)),
             &StoreChange::Keeper { user, trusted } => trusted.then_some(Self::Keeper(user)),
+            &StoreChange::Reinstate(revocation) => Some(Self::Reinstate(revocation)),
             StoreChange::Found { .. }
             | StoreChange::Invite { .. }
             | StoreChange::Join { .. }
@@ -229,6 +232,7 @@ impl Motion {
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -243,6 +247,7 @@ impl Motion {
                 granted,
             },
             Self::Consent(users) => StoreChange::Set(Setting::Consent(users)),
+            Self::Reinstate(revocation) => StoreChange::Reinstate(revocation),
             Self::Keeper(user) => StoreChange::Keeper {
                 user,
                 trusted: true,
@@ -436,6 +441,10 @@ pub enum StoreChange {
     /// Ends a user's [hold](crate::StoreRoster::is_on_hold), for the device with this first id. It revokes her
     /// other devices and her paper keys.
     Confirm(DeviceId),
+    /// Takes back the [provisional](crate::Provisional) revocation at this position.
+    Reinstate(Position),
+    /// Makes that revocation final. Relays log it only once no circle needs its devices' keys.
+    Settle(Position),
 }
 
 /// A change to a circle's members.
@@ -516,6 +525,8 @@ pub enum CircleChange {
         /// How far the author had seen the rosters when the user asked for this.
         decided_at: Position,
     },
+    /// Takes back the removal at this position, which no opening has followed yet.
+    Reinstate(Position),
 }
 
 /// A change to an audience's keys.
@@ -571,6 +582,8 @@ impl Change {
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -602,6 +615,8 @@ impl Change {
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -662,6 +677,8 @@ impl Change {
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Restart(_),
             )
             | Self::Circle(
@@ -669,6 +686,7 @@ impl Change {
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )

@@ -170,6 +170,12 @@ pub enum Intent {
         user: UserId,
         decided_at: Position,
     },
+    /// Takes back a provisional revocation in the store, or a removal in a circle.
+    Reinstate {
+        audience: Audience,
+        change: Position,
+    },
+    Settle(Position),
 }
 
 impl Intent {
@@ -200,6 +206,10 @@ impl From<Motion> for Intent {
                 granted,
             },
             Motion::Consent(threshold) => Self::Set(Setting::Consent(threshold)),
+            Motion::Reinstate(change) => Self::Reinstate {
+                audience: Audience::Store,
+                change,
+            },
             Motion::Keeper(user) => Self::Keeper {
                 user,
                 trusted: true,
@@ -415,6 +425,11 @@ impl Composer<'_> {
         {
             roster.spare_circles();
         }
+        if let Change::Store(revocation @ StoreChange::Revoke { .. }) = &roster.change
+            && (self.rosters).must_be_provisional(author, revocation, |it| self.has_every_key(it))
+        {
+            roster.make_provisional();
+        }
         roster.close_circles_if_due(self.rosters);
         match self.rosters.decide(author, &roster, Rosters::NOW) {
             // Shown as applied, it would promise a pass that opens nothing.
@@ -468,6 +483,16 @@ impl Composer<'_> {
         }
         let wraps = Self::wraps(required, key_of, rng);
         Ok(self.sign(stamp, Body::Roster(roster.into()), wraps))
+    }
+
+    fn has_every_key(&self, circle: CircleId) -> bool {
+        let mut epochs = self
+            .rosters
+            .epochs(circle.into())
+            .into_iter()
+            .flat_map(|it| it.iter());
+        epochs
+            .all(|it| it.voided_at.is_some() || self.keyring.get(circle.into(), it.epoch).is_some())
     }
 
     /// Refuses a change that would cost a circle a key against its author's wish.
@@ -713,6 +738,11 @@ impl Composer<'_> {
             Intent::Set(setting) => (store, Change::Store(StoreChange::Set(setting))),
             Intent::Propose(motion) => (store, Change::Store(StoreChange::Propose(motion))),
             Intent::Anchor(anchor) => (store, Change::Store(StoreChange::Anchor(anchor))),
+            Intent::Reinstate { audience, change } => match audience {
+                Audience::Store => (store, Change::Store(StoreChange::Reinstate(change))),
+                Audience::Circle(_) => (audience, Change::Circle(CircleChange::Reinstate(change))),
+            },
+            Intent::Settle(revocation) => (store, Change::Store(StoreChange::Settle(revocation))),
             Intent::Retract(proposal) => {
                 self.require_open(proposal)?;
                 (store, Change::Store(StoreChange::Retract(proposal)))

@@ -507,6 +507,8 @@ impl VerifiedEntry {
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => return false,
         };
         self.voucher.as_deref() == Some(code) || code.signed(message, *proof)

@@ -578,4 +578,24 @@ pub enum ToDevice {
     File(crate::file::FileReply),
     /// Comes before `Welcome`: the next of the writes that one of the device's ids has made since its data cursor.
     OwnWrites(crate::DeviceId, Vec<ListedWrite>),
+    /// Begins a greeting: the audiences that the device has lost, and whose keys no remaining member has shown yet.
+    /// It erases the keys of all others that it had lost by the `Welcome`. The store stands for all of a revoked device's.
+    KeepKeys(Vec<Audience>),
+    /// Asks a device to log changes that only a relay can tell to be due. It need not.
+    ChangesDue(Vec<DueChange>),
+}
+
+/// A change to the store's roster that a relay [asks for](ToDevice::ChangesDue).
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DueChange {
+    /// [`crate::StoreChange::Settle`].
+    Settle(Position),
+}
+
+impl From<DueChange> for crate::Intent {
+    fn from(due: DueChange) -> Self {
+        match due {
+            DueChange::Settle(revocation) => Self::Settle(revocation),
+        }
+    }
 }

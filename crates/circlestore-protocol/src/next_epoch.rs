@@ -61,6 +61,7 @@ fn may_close_an_epoch(change: &Change) -> bool {
                     | StoreChange::Revoke { .. }
                     | StoreChange::Propose(_)
                     | StoreChange::Retract(_)
+                    | StoreChange::Reinstate(_)
             )
     )
 }

@@ -129,6 +129,8 @@ rules! {
     consents_take_later_descendants: EIGHT,
     /// A circle's wait for a paper key's confirmation outlasts a later suspension, and a snapshot after her removal.
     holds_outlast_suspensions_and_snapshots: EIGHT,
+    /// A removal or a revocation can be taken back until the members who remain have shown that they have the keys.
+    departures_await_shown_keys: NINE,
 
     // Migrations and late writes.
     /// A late part can name changes that a migration's copy lacks, and readers keep those as conflicts too.

@@ -69,8 +69,6 @@ pub enum Holding {
     Trimmed(Position),
     /// The engine did not say, or was not asked.
     Unknown,
-    /// It is a change that relies on long-silent devices to keep a circle's keys, and is to be refused so.
-    OnSilentDevices(circlestore_protocol::Rejection),
 }
 
 impl Holding {

@@ -319,6 +319,7 @@ pub const REQUIRED: &[&str] = &[
     "restore that names rows",
     "restore",
     "return from beyond the retention",
+    "revoked device: asks whether to keep its keys",
     "revoked device: disk searched for its seed",
     "revoked device: sent a write for its verdicts",
     "revoked device: sent its revocation",

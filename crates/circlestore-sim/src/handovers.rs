@@ -131,7 +131,8 @@ impl Story {
             12 => admin.remove_members(circle, &[user]).map(drop),
             13..15 => admin.revoke(&[user], &[]).map(drop),
             15..17 => admin.revoke(&[], &[device.id()]).map(drop),
-            17..19 => reinstate_all(&admin),
+            17 => reinstate_all(&admin),
+            18 => return self.take_back_all(&[admin, device]),
             19 => [admin, device]
                 .iter()
                 .try_for_each(|it| it.confirm_user_unverified(user).map(drop)),
@@ -178,6 +179,28 @@ impl Story {
         Ok(())
     }
 
+    /// Takes back the revocations and removals too, and lets the devices that have ended ask whether they have.
+    fn take_back_all(&mut self, devices: &[Device]) -> Checked {
+        for device in devices {
+            for id in texts(device, "SELECT '' || id FROM circlestore_proposals") {
+                self.stage.diary.count("departure taken back");
+                let _ = id.parse().map(|id| device.retract_proposal(Position(id)));
+            }
+        }
+        self.stage.let_pass(A_SYNC)?;
+        self.restart_the_revoked()
+    }
+
+    fn restart_the_revoked(&mut self) -> Checked {
+        for player in 0..self.stage.players.len() {
+            if self.stage.device(player).status()?.revoked {
+                self.stage.crash(player, None)?;
+                self.stage.players[player].is_gone = false;
+            }
+        }
+        Ok(())
+    }
+
     fn join(&mut self, code: &Code) -> Checked<usize> {
         self.stage.let_pass(A_SYNC)?;
         let player = self
@@ -211,6 +234,7 @@ impl Story {
     fn bring_everyone_back(&mut self) -> Checked {
         // What was queued offline can suspend again, and a circle's confirmation follows the store's.
         for round in 0..6 {
+            self.restart_the_revoked()?;
             (0..self.stage.players.len()).for_each(|it| self.stage.set_online(it, true));
             self.stage.let_pass(2 * A_SYNC)?;
             while !texts(&self.stage.device(0), PROPOSALS).is_empty() {

@@ -92,7 +92,26 @@ impl World {
         recovery::reinstate_everyone(self)?;
         holds::end_holds(self)?;
         self.restore_chunks()?;
-        self.repair()
+        self.repair()?;
+        self.restart_the_revoked()
+    }
+
+    /// One that has kept its keys asks again when its app starts, and must then erase those that have been shown.
+    fn restart_the_revoked(&mut self) -> Checked {
+        for phone in 0..self.phones.len() {
+            let id = self.phones[phone].device().id();
+            let greeted_at = self.phones[phone].app.greeted_at;
+            if self.phones[phone].device().status()?.revoked
+                && !self.is_liar(phone)
+                && (self.checker).may_keep_keys(id, circlestore::Audience::Store, greeted_at)
+            {
+                self.diary
+                    .count("revoked device: asks whether to keep its keys");
+                self.crash(phone, crate::world::disk::DiskFailure::Kill)?;
+                self.phones[phone].has_ended = false;
+            }
+        }
+        self.settle()
     }
 
     /// A grace that is shorter than an upload is a fault too: no publication could ever end.

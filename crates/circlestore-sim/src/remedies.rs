@@ -355,7 +355,7 @@ impl World {
             device.require_consent(None)
         })?;
         self.settle()?;
-        let sql = "SELECT '' || id FROM circlestore_proposals ORDER BY id DESC LIMIT 1";
+        let sql = "SELECT '' || id FROM circlestore_proposals WHERE kind NOT IN ('revoked', 'removed') ORDER BY id DESC LIMIT 1";
         for [id] in select(self.phones[admin].device(), sql, &[])? {
             let proposal = Position(id.parse().unwrap_or_default());
             for phone in self.present() {

@@ -194,7 +194,11 @@ impl Story {
     fn reinstate(&mut self) -> Checked {
         self.check_shut_out()?;
         let admin = self.stage.device(self.second_admin.unwrap_or(ROGUE));
-        for [id] in select(&admin, "SELECT '' || id FROM circlestore_proposals", &[])? {
+        for [id] in select(
+            &admin,
+            "SELECT '' || id FROM circlestore_proposals WHERE kind NOT IN ('revoked', 'removed')",
+            &[],
+        )? {
             admin.retract_proposal(Position(id.parse().unwrap_or_default()))?;
             self.stage.diary.count("suspension undone");
         }

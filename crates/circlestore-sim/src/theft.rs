@@ -118,7 +118,10 @@ impl World {
             "d{phone} keeps on its disk the text of the writes {found:?}"
         );
 
-        if device.status()?.revoked {
+        let greeted_at = self.phones[phone].app.greeted_at;
+        if device.status()?.revoked
+            && !(self.checker).may_keep_keys(device.id(), Audience::Store, greeted_at)
+        {
             let mut ids = self.checker.ids_of(phone).iter();
             let has_seed =
                 ids.any(|id| image.contains(self.phones[phone].dice.identity(*id).seed()));
@@ -155,7 +158,14 @@ impl World {
             let members = &self.checker.members;
             let has_left = members.lost_since(device.id(), *audience, 0)
                 && !members.reads(device.id(), *audience);
-            has_left && !held.contains(audience) && in_use.iter().all(|(it, ..)| it != audience)
+            has_left
+                && !held.contains(audience)
+                && in_use.iter().all(|(it, ..)| it != audience)
+                && !(self.checker).may_keep_keys(
+                    device.id(),
+                    *audience,
+                    self.phones[phone].app.greeted_at,
+                )
         };
         for ((audience, epoch), key) in self.checker.keys.iter().filter(|((it, _), _)| is_lost(it))
         {

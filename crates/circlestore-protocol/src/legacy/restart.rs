@@ -153,8 +153,11 @@ impl Change {
             Self::Key(_)
             | Self::Snapshot(_)
             | Self::Recovery(_)
+            | Self::Circle(CircleChange::Reinstate(_))
             | Self::Store(
                 StoreChange::Found { .. }
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Restart(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)

@@ -48,6 +48,14 @@ impl Rosters {
             let is_stale = self.store.has_new_guest(author, devices, roster.store_seen);
             require(!is_stale, Denial::Stale)?;
         }
+        if let Change::Store(change @ StoreChange::Revoke { .. }) = &roster.change
+            && !snapshot::is_provisional(roster)
+        {
+            require(
+                !self.must_be_provisional(author, change, |_| true),
+                Denial::Stale,
+            )?;
+        }
         require(!self.appoints_behind_a_code(author, roster), Denial::Stale)?;
         require(!self.has_a_pass_with_an_old_key(roster), Denial::Stale)?;
         require(!self.takes_last_keys_unawares(roster), Denial::Stale)

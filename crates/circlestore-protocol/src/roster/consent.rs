@@ -143,8 +143,8 @@ impl Consent {
         self.is_touched = true;
     }
 
-    pub(super) fn suspend(&mut self, device: DeviceId, proposal: Position) {
-        self.suspensions.begin(device, proposal);
+    pub(super) fn suspend_for(&mut self, device: DeviceId, period: Period) {
+        self.suspensions.add(device, period);
         self.is_touched = true;
     }
 

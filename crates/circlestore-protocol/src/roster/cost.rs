@@ -83,6 +83,8 @@ impl Rosters {
                 Necessity::Reopening
             }
             Change::Store(StoreChange::Anchor(_)) | Change::Recovery(_) => Necessity::Reopening,
+            // There is one for each revocation, and only when a relay asks.
+            Change::Store(StoreChange::Settle(_)) => Necessity::Essential,
             Change::Key(KeyChange::AskKey(_)) => Necessity::Ask,
             Change::Key(KeyChange::Rewrap(..)) => Necessity::Answer,
             Change::Store(StoreChange::Invite { .. } | StoreChange::Copy { .. })
@@ -97,6 +99,7 @@ impl Rosters {
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )
@@ -106,6 +109,7 @@ impl Rosters {
                 | StoreChange::Set(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
                 | StoreChange::Restart(_),
             ) => Necessity::Optional,
         }
@@ -209,6 +213,7 @@ impl Rosters {
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )
@@ -217,6 +222,8 @@ impl Rosters {
                 | StoreChange::Propose(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => 0,
@@ -265,6 +272,7 @@ impl Rosters {
                 CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             )
@@ -275,6 +283,8 @@ impl Rosters {
                 | StoreChange::Propose(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => Vec::new(),

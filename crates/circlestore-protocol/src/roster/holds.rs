@@ -82,7 +82,7 @@ impl StoreRoster {
         let hold = holds
             .iter()
             .rfind(|it| it.span.from <= position && !is_lifted(it))?;
-        (self.user(user)?.span_at(position)?.from <= hold.span.from).then_some(hold)
+        (self.span_of(user, position)?.from <= hold.span.from).then_some(hold)
     }
 
     /// Whether a user was waiting for an admin's confirmation at a position.

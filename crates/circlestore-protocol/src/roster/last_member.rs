@@ -1,7 +1,7 @@
 //! Whether a change would cost a circle the last copy of one of its keys. Its rows are then gone for good.
 //!
-//! Whoever is removed or revoked erases her keys. So a change that ends anyone who **may** have a key must leave
-//! someone who **surely** has it: the roster shows that it [was sent](CircleRoster::keys_sent_to) to her.
+//! A change that ends anyone who **may** have a key must leave someone to whom the roster shows that it
+//! [was sent](CircleRoster::keys_sent_to). That she still has it is [shown afterwards](super::shown_keys).
 //!
 //! No reader's verdict depends on that, since an admin outside the circle sees less of it than a relay does. The
 //! author's device checks it before it sends a change, and a relay before it logs one.
@@ -16,18 +16,15 @@ use crate::{
 
 impl StoreRoster {
     /// Tells whether a device or a paper key can be expected to keep its keys. One that is suspended, or whose user
-    /// has a replacement code out, has probably been lost. So has a device that is silent.
+    /// has a replacement code out, has probably been lost.
     ///
     /// A paper key gives no sign of life until it is used, so nobody would notice its loss. Only the custodian's counts,
-    /// since keeping it is all that she is for. It becomes silent as a device does, counted from when it was printed.
-    fn is_dependable(
-        &self,
-        is_silent: impl Fn(DeviceId) -> bool,
-    ) -> impl Fn(UserId, DeviceId) -> bool {
+    /// since keeping it is all that she is for.
+    fn is_dependable(&self) -> impl Fn(UserId, DeviceId) -> bool {
         let replaced = self.being_replaced();
         move |user, id| {
             let is_device = self.principal(id).is_some_and(|it| it.is_device());
-            let is_at_hand = (is_device || self.custodian() == Some(user)) && !is_silent(id);
+            let is_at_hand = is_device || self.custodian() == Some(user);
             is_at_hand && !replaced.contains(&user) && !self.is_suspended(id, Rosters::NOW)
         }
     }
@@ -44,21 +41,11 @@ impl StoreRoster {
 impl CircleRoster {
     /// Whether these users may have a key that no other member can be expected to keep.
     pub fn relies_on(&self, store: &StoreRoster, users: &[UserId]) -> bool {
-        self.relies_on_without(store, users, |_| false)
-    }
-
-    /// The same, if the devices that are silent have been lost.
-    pub(super) fn relies_on_without(
-        &self,
-        store: &StoreRoster,
-        users: &[UserId],
-        is_silent: impl Fn(DeviceId) -> bool,
-    ) -> bool {
         let users = BTreeSet::from_iter(users);
         self.loses_a_key(
             store,
             |user, _| users.contains(&user),
-            store.is_dependable(is_silent),
+            store.is_dependable(),
         )
     }
 
@@ -174,21 +161,13 @@ impl Rosters {
         author: impl Into<Option<DeviceId>>,
         ending: &BTreeSet<DeviceId>,
     ) -> BTreeSet<CircleId> {
-        self.circles_endangered_without(author, ending, |_| false)
-    }
-
-    /// The same, if the devices that are silent have been lost.
-    pub(super) fn circles_endangered_without(
-        &self,
-        author: impl Into<Option<DeviceId>>,
-        ending: &BTreeSet<DeviceId>,
-        is_silent: impl Fn(DeviceId) -> bool,
-    ) -> BTreeSet<CircleId> {
         let author = author.into();
         // A restored phone takes a new id. Its former one stays enrolled, although no device may have it.
-        let may_be_gone =
-            |id| Some(id) != author && (self.store.has_a_live_copy(id) || is_silent(id));
-        self.circles_losing_a_key(ending, self.store.is_dependable(may_be_gone))
+        let may_be_gone = |id| Some(id) != author && self.store.has_a_live_copy(id);
+        let is_dependable = self.store.is_dependable();
+        self.circles_losing_a_key(ending, |user, id| {
+            is_dependable(user, id) && !may_be_gone(id)
+        })
     }
 
     /// The endangered circles in which not even a device that has probably been lost is known to have that key.

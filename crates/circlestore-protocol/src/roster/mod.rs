@@ -24,6 +24,7 @@ mod restarts;
 mod resumes;
 mod rows;
 mod sent_keys;
+mod shown_keys;
 mod snapshot;
 mod sorted;
 mod store;
@@ -44,7 +45,7 @@ use serde::{Deserialize, Serialize};
 
 use self::sorted::{SortedMap, SortedSet};
 pub use self::{
-    circle::{CircleRoster, Waiting},
+    circle::{CircleRoster, OpenRemoval, Waiting},
     consent::{Consent, Proposal},
     cost::{Cost, Necessity},
     epochs::{EpochRecord, Epochs},
@@ -55,7 +56,7 @@ pub use self::{
     resumes::{Confirmation, Resumption},
     rows::{RosterLoader, RowKey},
     snapshot::{Adopted, SnapshotArchive},
-    store::{MigrationLink, SchemaStanding, StoreRoster},
+    store::{MigrationLink, Provisional, SchemaStanding, StoreRoster},
     user::User,
     visibility::VisibleRoster,
     wraps::RequiredWrap,
@@ -568,9 +569,9 @@ impl Rosters {
                     Denial::Stale,
                 )
             }
-            CircleChange::Close { .. } | CircleChange::Demote { .. } => {
-                roster?.decide(&self.store, author, change, position)
-            }
+            CircleChange::Close { .. }
+            | CircleChange::Demote { .. }
+            | CircleChange::Reinstate(_) => roster?.decide(&self.store, author, change, position),
             CircleChange::Remove { users, .. } => {
                 roster?.decide(&self.store, author, change, position)?;
                 roster?.check_someone_remains(&self.store, seen, change, position)?;
@@ -699,6 +700,7 @@ impl Rosters {
     /// A user's role in an audience, after its latest change.
     pub fn role(&self, user: UserId, audience: Audience, position: Position) -> Option<Role> {
         match audience {
+            Audience::Store if self.store.was_absent(user, position) => None,
             Audience::Store => self.store.user(user)?.role(position),
             Audience::Circle(circle) => self.circle(circle)?.role(&self.store, user, position),
         }
@@ -722,7 +724,12 @@ impl Rosters {
         let record = match roster.audience {
             Audience::Store => {
                 if let Change::Store(change) = change {
+                    let provisional = snapshot::is_provisional(roster)
+                        .then(|| self.store.as_provisional(author, change));
                     self.store.enact(author, change, position);
+                    if let Some(revocation) = provisional.flatten() {
+                        self.store.keep_provisional(position, revocation);
+                    }
                 }
                 if snapshot::closes_circles(roster)
                     && let Ok(user) = self.store.acting_user(author, position)

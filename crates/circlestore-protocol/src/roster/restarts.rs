@@ -235,7 +235,7 @@ impl Rosters {
                     CircleChange::Add { decided_at: was, .. } | CircleChange::Confirm { decided_at: was, .. }
                 ) if *decided_at <= restart.position.min(*was)
             ),
-            Change::Circle(CircleChange::Rename { .. }) => false,
+            Change::Circle(CircleChange::Rename { .. } | CircleChange::Reinstate(_)) => false,
             Change::Circle(
                 CircleChange::Create { .. }
                 | CircleChange::Remove { .. }

@@ -85,6 +85,8 @@ impl Change {
                 )
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Restart(_)
                 | StoreChange::Anchor(_) => false,
             },
@@ -95,6 +97,7 @@ impl Change {
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Close { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Enter { .. } => false,
             },
             Self::Key(_) | Self::Snapshot(_) => false,

@@ -61,6 +61,7 @@ enum Key {
     Holds(Audience),
     Suspensions,
     InviteMarks(UserId),
+    Provisionals,
 }
 
 impl Key {
@@ -112,6 +113,9 @@ impl Rosters {
                 .filter(|it| !it.is_empty())
                 .map(encode),
             Key::InviteMarks(user) => store.invite_marks.get(&user).map(encode),
+            Key::Provisionals => Some(&store.provisionals)
+                .filter(|it| **it != Default::default())
+                .map(encode),
             Key::Member(circle, user) => self.circle(circle)?.members.get(&user).map(encode),
             Key::Epoch(audience, epoch) => self
                 .epochs(audience)?
@@ -153,6 +157,7 @@ impl Rosters {
         keys.extend(store.admins.iter().copied().map(Key::Admin));
         keys.extend((store.consent != Consent::default()).then_some(Key::Consent));
         keys.extend((!store.consent.suspensions.is_empty()).then_some(Key::Suspensions));
+        keys.extend((store.provisionals != Default::default()).then_some(Key::Provisionals));
         keys.into_iter().map(RowKey).collect()
     }
 
@@ -245,9 +250,13 @@ impl Rosters {
             Change::Store(StoreChange::Anchor(_)) | Change::Recovery(_) => {
                 keys.push(Key::Migrations)
             }
+            Change::Store(StoreChange::Reinstate(_) | StoreChange::Settle(_)) => {
+                keys.push(Key::Provisionals)
+            }
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
             Change::Store(StoreChange::Grant { user, .. }) => keys.push(Key::InviteMarks(*user)),
             Change::Store(StoreChange::Revoke { users, .. }) => {
+                keys.push(Key::Provisionals);
                 keys.extend(users.iter().copied().map(Key::InviteMarks))
             }
             Change::Store(
@@ -269,6 +278,7 @@ impl Rosters {
                 | CircleChange::Rename { .. }
                 | CircleChange::Enter { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. },
             )
             | Change::Snapshot(_) => {}
@@ -378,6 +388,7 @@ impl RosterLoader {
             Key::Holds(audience) => self.record(audience)?.holds = decode(value)?,
             Key::Suspensions => store.consent.suspensions = decode(value)?,
             Key::InviteMarks(user) => drop(store.invite_marks.insert(user, decode(value)?)),
+            Key::Provisionals => store.provisionals = decode(value)?,
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

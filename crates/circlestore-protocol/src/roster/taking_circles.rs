@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 
 use super::{CircleRoster, Rosters, snapshot};
 use crate::{
-    Change, CircleChange, CircleId, DeviceId, Motion, Rejection, Role, RosterChange, StoreChange,
-    UserId,
+    Change, CircleChange, CircleId, DeviceId, Motion, Role, RosterChange, StoreChange, UserId,
 };
 
 impl Rosters {
@@ -25,7 +24,7 @@ impl Rosters {
         let motion = Motion::of(revocation).filter(|it| self.can_suspend(author, it))?;
         let admin = store.acting_user(author, Self::NOW).ok()?;
         let lacks_consent = store.binds_to_consent(admin)
-            && !self.has_consent(admin, revocation)
+            && !self.store.has_consent(admin, revocation)
             && (store.needs_consent(admin, revocation)
                 || self.takes_a_circle((author, admin), revocation));
         let is_due =
@@ -47,48 +46,6 @@ impl Rosters {
             }
             _ => !self.circles_at_stake(author, roster).is_empty(),
         }
-    }
-
-    /// What would be wrong with a removal or a revocation if the devices that are `silent` had been lost. Only a relay
-    /// can tell those.
-    pub fn objection_without(
-        &self,
-        author: DeviceId,
-        roster: &RosterChange,
-        is_silent: impl Fn(DeviceId) -> bool,
-    ) -> Option<Rejection> {
-        let store = &self.store;
-        let user =
-            (store.acting_user(author, Self::NOW).ok()).filter(|_| roster.returned.is_none())?;
-        if let Change::Circle(CircleChange::Remove {
-            users,
-            destroy: false,
-            ..
-        }) = &roster.change
-        {
-            let circle = self.circle(roster.audience.circle()?)?;
-            return (circle.relies_on_without(store, users, is_silent))
-                .then_some(Rejection::WouldDestroy);
-        }
-        let Change::Store(change @ StoreChange::Revoke { .. }) = &roster.change else {
-            return None;
-        };
-        let ending = store.revoked_by(change);
-        let ends_others =
-            || (ending.iter().filter_map(|it| store.principal(*it))).any(|it| it.user != user);
-        let objection = if snapshot::spares_circles(roster) {
-            Rejection::WouldDestroy
-        } else if store.binds_to_consent(user) && !self.has_consent(user, change) && ends_others() {
-            Rejection::NeedsConsent
-        } else {
-            return None;
-        };
-        // A guess must not keep a stolen phone in.
-        let stands = self.can_suspend(author, &Motion::of(change)?)
-            && !self
-                .circles_endangered_without(author, &ending, is_silent)
-                .is_empty();
-        stands.then_some(objection)
     }
 
     /// The circles that a change would cost a key, if it says that it must not.
@@ -126,7 +83,7 @@ impl Rosters {
         let ending = self.store.revoked_by(revocation);
         !self.circles_endangered_by(author, &ending).is_empty()
             || self.may_be_a_thiefs(user, &ending)
-            || !self.has_consent(user, revocation)
+            || !self.store.has_consent(user, revocation)
                 && self.takes_a_circle((author, user), revocation)
     }
 
@@ -160,7 +117,8 @@ impl Rosters {
                 })
             }
             Change::Store(change) if is_bound => {
-                !self.has_consent(admin, change) && self.takes_a_circle((author, admin), change)
+                !self.store.has_consent(admin, change)
+                    && self.takes_a_circle((author, admin), change)
             }
             Change::Store(_)
             | Change::Circle(_)
@@ -168,11 +126,6 @@ impl Rosters {
             | Change::Snapshot(_)
             | Change::Recovery(_) => false,
         }
-    }
-
-    fn has_consent(&self, admin: UserId, change: &StoreChange) -> bool {
-        let is_seconded = |it: Motion| self.store.consent.seconder(admin, &it).is_some();
-        self.store.binds_to_consent(admin) && Motion::of(change).is_some_and(is_seconded)
     }
 
     /// Whether a revocation, or the use of a replacement code, would take a circle.

@@ -207,6 +207,15 @@ impl User {
         }
     }
 
+    /// Gives back, at `position`, the rights that ended at `lost`, other than an admin's.
+    pub(super) fn regain_rights(&mut self, lost: Position, position: Position) {
+        let ended = (self.rights.iter())
+            .filter(|(it, period)| *it != Right::Admin && period.until == Some(lost));
+        for right in Vec::from_iter(ended.map(|(it, _)| *it)) {
+            self.grant(right, position);
+        }
+    }
+
     /// Follows [`Self::leave`], from format 6 on.
     pub(super) fn stop_keeping(&mut self, position: Position) {
         if self.is_keeper(position) {

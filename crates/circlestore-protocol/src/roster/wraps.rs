@@ -208,6 +208,8 @@ impl Rosters {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )
@@ -215,6 +217,7 @@ impl Rosters {
                 CircleChange::Remove { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. },
             )
             | Change::Key(KeyChange::AskKey(_))

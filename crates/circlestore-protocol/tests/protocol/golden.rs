@@ -581,7 +581,11 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
                 entry: founding,
                 term: Some([7; 8]),
             }),
-        });
+        })
+        + &line(ToDevice::KeepKeys(vec![STORE]))
+        + &line(ToDevice::ChangesDue(vec![
+            circlestore_protocol::message::DueChange::Settle(Position(300)),
+        ]));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

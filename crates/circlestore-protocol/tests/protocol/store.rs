@@ -80,7 +80,7 @@ fn a_code_dies_with_its_maker() {
     assert_eq!(
         log.rosters
             .store()
-            .codes_ended_by(&revocation.entry.roster().unwrap().change)
+            .codes_ended_by(revocation.entry.roster().unwrap())
             .len(),
         2
     );

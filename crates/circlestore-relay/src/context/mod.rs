@@ -13,14 +13,8 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::sync::Semaphore;
 
-use self::{
-    chunk_cache::ChunkCache, contacts::Contacts, page_cache::PageCache,
-    restricted::RestrictedStores,
-};
-pub(crate) use self::{
-    closed_stores::{ClosedStore, ClosedStores},
-    contacts::Contact,
-};
+pub(crate) use self::closed_stores::{ClosedStore, ClosedStores};
+use self::{chunk_cache::ChunkCache, page_cache::PageCache, restricted::RestrictedStores};
 use crate::{
     Alarm, Host, Limits,
     engine::{Engine, EngineError},
@@ -31,7 +25,6 @@ use crate::{
 
 mod chunk_cache;
 mod closed_stores;
-mod contacts;
 pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
 mod restricted;
@@ -55,7 +48,6 @@ pub(crate) struct RelayContext {
     chunks: ChunkCache,
     pages: PageCache,
     closed_stores: ClosedStores,
-    contacts: Contacts,
     uploads: kept_uploads::KeptUploads,
     subscribers: Gauge,
     chunk_cache_url: OnceLock<String>,
@@ -94,7 +86,6 @@ impl RelayContext {
             chunks: ChunkCache::default(),
             pages: PageCache::default(),
             closed_stores: ClosedStores::default(),
-            contacts: Contacts::default(),
             subscribers: Gauge::default(),
             chunk_cache_url: OnceLock::new(),
             reads,

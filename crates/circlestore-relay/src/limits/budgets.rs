@@ -71,6 +71,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             | CircleChange::Rename { .. }
             | CircleChange::Demote { .. }
             | CircleChange::Close { .. }
+            | CircleChange::Reinstate(_)
             | CircleChange::Enter { .. },
         )
         | Change::Store(
@@ -80,6 +81,8 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             | StoreChange::Propose(_)
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         ) => false,

@@ -48,6 +48,8 @@ impl Removals {
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
+                | StoreChange::Settle(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )
@@ -58,6 +60,7 @@ impl Removals {
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
                 | CircleChange::Close { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Enter { .. },
             )
             | Change::Key(_)

@@ -333,7 +333,6 @@ impl Admission {
         }
         match holding {
             Holding::Held => {}
-            Holding::OnSilentDevices(why) => return Err(Denial::from(why).into()),
             Holding::Missing => return Err(Denial::Stale.into()),
             Holding::Trimmed(manifest) => return Err(Refusal::Trimmed(manifest)),
             Holding::Unknown
@@ -501,6 +500,7 @@ impl Admission {
         }
         require(!self.ended_proposals.has_outdated(roster), Denial::Stale)?;
         self.rosters().check_before_logging(entry.author, roster)?;
+        (self.rosters()).check_against_age(roster, self.trim_points.calendar.old)?;
         self.rosters().check_wraps(entry.author, roster, wraps)
     }
 

@@ -463,6 +463,9 @@ impl Feed {
         if self.stream == Stream::Heartbeats || now < self.next_request_for_snapshots {
             return Ok(());
         }
+        if let Some(due) = super::due_changes::changes_due(&self.log, self.reader) {
+            (outlet.send_data(encode(&due).into(), DataKind::Urgent)).await?;
+        }
         let Some(request) = snapshots_due(&self.log, self.reader) else {
             self.next_request_for_snapshots =
                 now + super::rosters::pause_after_looking(&self.log, self.reader);

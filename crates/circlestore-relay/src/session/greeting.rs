@@ -9,7 +9,7 @@ use circlestore_protocol::{
 };
 
 use super::{
-    End, Outlet, Reader,
+    End, Outlet, Reader, due_changes,
     feed::{Feed, Stream},
     offers,
     parted::{PartedDevice, check_mark, lacks},
@@ -107,6 +107,7 @@ pub(super) async fn greet(
         is_device,
         is_revoked,
         head,
+        kept,
     } = identified?;
     require_readable(log, reader, head)?;
     let lane = outlet.lane(ReadLane::Greeting);
@@ -120,6 +121,9 @@ pub(super) async fn greet(
         log.id(),
         log.rates().of((!is_revoked).then_some(reader.user)),
     );
+    if is_device && !kept.is_empty() {
+        outlet.send(&ToDevice::KeepKeys(kept)).await?;
+    }
     if is_revoked {
         revoked::serve(log, reader, &hello, head, outlet).await?;
         return Err(CloseReason::Revoked.into());
@@ -173,6 +177,9 @@ pub(super) async fn greet(
     };
     if let Some(url) = log.context().chunk_cache_url().get().filter(|_| is_device) {
         outlet.send(&ToDevice::ChunkCache(url.clone())).await?;
+    }
+    if let Some(due) = due_changes::changes_due(log, reader).filter(|_| !hello.rosters_only) {
+        outlet.send(&due).await?;
     }
     if let Some(offer) = offer {
         outlet.send(&ToDevice::Offer(offer.into())).await?;
@@ -228,6 +235,8 @@ struct Identified {
     is_revoked: bool,
     /// As far as it may read.
     head: Position,
+    /// The audiences whose keys it must keep, as of `head`. A later look could miss a reinstatement in between.
+    kept: Vec<Audience>,
 }
 
 fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
@@ -244,6 +253,7 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
             is_device: true,
             is_revoked: true,
             head: view.state.rosters().horizon(Audience::Store),
+            kept: Vec::new(),
         });
     }
     let principal = roster
@@ -267,6 +277,7 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
         is_device: principal.is_device(),
         is_revoked: end.is_some(),
         head,
+        kept: (view.state.rosters()).keys_to_keep(id, view.trim_points.calendar.old),
     })
 }
 

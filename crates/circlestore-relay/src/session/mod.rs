@@ -11,6 +11,7 @@
 mod answers;
 mod audit;
 mod chunks;
+mod due_changes;
 mod enrolment;
 mod feed;
 mod file_access;
@@ -29,7 +30,6 @@ mod resting;
 mod revoked;
 mod roster_plan;
 mod rosters;
-mod silent_devices;
 
 use std::sync::{Arc, OnceLock};
 

@@ -27,7 +27,6 @@ use super::{
     resting::RestingDevice,
 };
 use crate::{
-    context::Contact,
     fanout::Downlink,
     host::millis,
     limits::Limit,
@@ -49,7 +48,6 @@ pub(super) struct Requests {
     /// Most sessions never need it.
     files: OnceLock<Box<FileDesk>>,
     upload: IncomingUpload,
-    _contact: Contact,
     downlink: Arc<Downlink>,
     questions: mpsc::Sender<Question>,
     answers: mpsc::Sender<AwaitedAnswer<Box<ToDevice>>>,
@@ -87,7 +85,6 @@ impl Requests {
         let rate = store.log.rates().of(user);
         let desk = ChunkDesk::new(store.log.clone(), keys.id(), rate.clone());
         let requests = Self {
-            _contact: store.log.context().contact(store.log.id(), keys.id()),
             store,
             device: keys.id(),
             keys,
@@ -434,12 +431,7 @@ impl Requests {
                     entry.roster(),
                 ) {
                     (Some(manifest), _) => self.desk.hold(manifest, entry.stamp.number).await,
-                    (_, Some(roster)) => {
-                        match super::silent_devices::objection(log, self.device, roster).await {
-                            Some(rejection) => Holding::OnSilentDevices(rejection),
-                            None => hold_trim_point(log, self.device, roster).await,
-                        }
-                    }
+                    (_, Some(roster)) => hold_trim_point(log, self.device, roster).await,
                     _ => match entry.write().map(|write| &write.kind) {
                         Some(WriteKind::Forget(through)) => {
                             super::forgetting::check_age(log, *through).await

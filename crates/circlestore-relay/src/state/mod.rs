@@ -185,7 +185,7 @@ impl LogState {
             .collect();
         let ends = entry
             .roster()
-            .map(|roster| self.rosters.store().codes_ended_by(&roster.change));
+            .map(|roster| self.rosters.store().codes_ended_by(roster));
         let position = note.position.unwrap_or(self.tip.position.next());
         self.apply(&entry, position, saved_at, Some(&note))?;
         let (store, digest) = (self.rosters.id(), entry.digest());

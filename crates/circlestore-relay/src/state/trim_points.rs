@@ -282,7 +282,7 @@ pub(crate) fn reference_history_limit(state: &LogState, trim_points: &TrimPoints
     let rosters = state.rosters();
     let has_members = |audience: Audience| {
         let roster = audience.circle().and_then(|circle| rosters.circle(circle));
-        roster.is_some_and(|roster| !roster.is_deserted(rosters.store()))
+        roster.is_some_and(|roster| !roster.is_given_up(rosters.store(), trim_points.calendar.old))
     };
     state
         .catalogue()

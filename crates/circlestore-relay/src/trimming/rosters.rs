@@ -69,5 +69,6 @@ fn enrols_a_live_holder(rosters: &Rosters, record: &Record) -> bool {
         .roster()
         .and_then(|roster| roster.change.new_keys());
     let holder = keys.and_then(|keys| rosters.store().principal(keys.id()));
-    holder.is_some_and(|holder| holder.span.until.is_none())
+    let has_ended_for_good = |at| rosters.store().provisional_at(at).is_none();
+    holder.is_some_and(|holder| !holder.span.until.is_some_and(has_ended_for_good))
 }

@@ -29,11 +29,11 @@ impl TrimBasis {
         let mut settled = settled(state, trim_points, audience);
         settled.retain(|listing| !unsound.contains(&listing.position));
         let rosters = state.rosters();
-        // Nobody can ever load a circle that has lost its last member, so no vouch is waited for.
+        // Nobody can ever load a circle that has been given up, so no vouch is waited for.
         let is_deserted = audience
             .circle()
             .and_then(|circle| rosters.circle(circle))
-            .is_some_and(|it| it.is_deserted(rosters.store()));
+            .is_some_and(|it| it.is_given_up(rosters.store(), trim_points.calendar.old));
         let may_end = |it: &Listing| {
             is_deserted
                 || it.vouch.is_some_and(|vouch| vouch <= trim_points.settled())

@@ -409,6 +409,9 @@ fn a_full_checkpoint_of_the_store_is_offered_only_if_every_circle_can_load_on_it
     assert_eq!(positions(&world.survey(cy, STORE)), [whole.position]);
     world.remove(bob, circle, cy);
     world.remove(bob, circle, bob);
+    // He may return for a retention.
+    assert_eq!(positions(&world.survey(cy, STORE)), [whole.position]);
+    world.outlive_retention();
     let offer = world.survey(cy, STORE);
     assert_eq!(
         (positions(&offer), offer.horizon),

@@ -242,7 +242,10 @@ impl Device {
                 assert!(std::mem::replace(&mut self.private, private).is_empty())
             }
             ToDevice::Block(block) => self.take_block(block),
-            ToDevice::Wait | ToDevice::SnapshotsDue(_) => {}
+            ToDevice::Wait
+            | ToDevice::SnapshotsDue(_)
+            | ToDevice::KeepKeys(_)
+            | ToDevice::ChangesDue(_) => {}
             other => {
                 if let ToDevice::Welcome { head, .. } = other {
                     self.roster = head;

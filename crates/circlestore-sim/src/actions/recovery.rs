@@ -339,7 +339,7 @@ pub fn answer_proposal(world: &mut World) -> Checked {
     };
     let listed = select(
         world.phones[phone].device(),
-        "SELECT '' || id FROM circlestore_proposals",
+        "SELECT '' || id FROM circlestore_proposals WHERE kind NOT IN ('revoked', 'removed')",
         &[],
     )?;
     let Some([id]) = world.rng.choice(listed) else {
@@ -374,7 +374,12 @@ pub fn reinstate_everyone(world: &mut World) -> Checked {
     };
     let may = |world: &World, phone: usize| {
         let (members, id) = (&world.checker.members, world.phones[phone].device().id());
-        world.phones[phone].is_usable() && members.is_admin(id) && !members.consent.is_suspended(id)
+        let is_on_hold = (members.owner(id))
+            .is_some_and(|it| members.holds.has(circlestore::Audience::Store, it));
+        world.phones[phone].is_usable()
+            && members.is_admin(id)
+            && !members.consent.is_suspended(id)
+            && !is_on_hold
     };
     while let Some(proposal) = suspension(world) {
         let admin = (world.any_phone(may))

@@ -166,6 +166,7 @@ fn is_same(motion: &Motion, change: &StoreChange) -> bool {
                     trusted: true,
                 }
         }
+        Motion::Reinstate(revocation) => *change == StoreChange::Reinstate(*revocation),
         Motion::Consent(above) => *change == StoreChange::Set(Setting::Consent(*above)),
     }
 }

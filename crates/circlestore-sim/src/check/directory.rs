@@ -106,7 +106,7 @@ impl Checker {
             .map(|it| format!("{} {}", it.position, it.user));
         expect(
             "proposals",
-            "SELECT concat_ws(' ', id, proposer) FROM circlestore_proposals",
+            "SELECT concat_ws(' ', id, proposer) FROM circlestore_proposals WHERE kind NOT IN ('revoked', 'removed')",
             proposals.collect(),
         )?;
 

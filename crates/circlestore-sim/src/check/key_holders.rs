@@ -1,37 +1,19 @@
 //! When a removal may be rejected as `WouldDestroy`: all who would remain are waiting for a key, or
-//! are suspended, have only paper keys, have a replacement code out, or have long been silent.
+//! are suspended, have only paper keys, or have a replacement code out.
 //!
 //! A device judges by its rosters, which may be anywhere from where it made the removal to the head
 //! of the log. So each state of a circle is kept with the position at which it ended.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId, WriteId};
-use circlestore_protocol::{
-    Change, CircleChange, CodeKind, KeyChange, Rejection, RosterChange, StoreChange,
-    message::{Refusal, ToDevice, ToRelay},
-};
+use circlestore::{Audience, CircleId, DeviceId, Epoch, UserId};
+use circlestore_protocol::{Change, CircleChange, CodeKind, KeyChange, RosterChange};
 
-use super::{
-    Checker,
-    members::{Members, STILL},
-};
+use super::members::{Members, STILL};
 
 #[derive(Default)]
 pub(super) struct KeyHolders {
     circles: BTreeMap<CircleId, CircleKeys>,
-    silence: Silence,
-}
-
-/// A user is silent if, within the retention, no device of hers has logged anything or connected to the relay that judges.
-#[derive(Default)]
-struct Silence {
-    /// When each running relay last welcomed each device.
-    welcomed: BTreeMap<(usize, DeviceId), u64>,
-    /// For each removal that a relay has been sent and has not refused, each user's latest sign of life.
-    removals: BTreeMap<(usize, WriteId), BTreeMap<UserId, u64>>,
-    /// Who was silent when a relay refused a removal as `WouldDestroy`.
-    silent: BTreeMap<WriteId, BTreeSet<UserId>>,
 }
 
 #[derive(Default)]
@@ -107,16 +89,8 @@ impl KeyHolders {
         keys.is_some_and(|it| !it.asks.is_disjoint(&it.passed_over))
     }
 
-    /// Whether, at some time since `made_at`, removing these users would have left only members who wait or are silent.
-    pub fn explain(
-        &self,
-        circle: CircleId,
-        users: &[UserId],
-        made_at: u64,
-        (removal, author): (WriteId, Option<UserId>),
-    ) -> bool {
-        let silent = self.silence.silent.get(&removal);
-        let is_silent = |user| Some(user) != author && silent.is_some_and(|it| it.contains(&user));
+    /// Whether, at some time since `made_at`, removing these users would have left only members who wait.
+    pub fn explain(&self, circle: CircleId, users: &[UserId], made_at: u64) -> bool {
         let mut states = self
             .circles
             .get(&circle)
@@ -125,72 +99,9 @@ impl KeyHolders {
         states.any(|([waiting, holders, with_a_key], until)| {
             *until > made_at
                 && users.iter().any(|it| with_a_key.contains(it))
-                && holders
-                    .iter()
-                    .all(|it| users.contains(it) || is_silent(*it))
+                && holders.iter().all(|it| users.contains(it))
                 && waiting.union(holders).any(|it| !users.contains(it))
         })
-    }
-}
-
-impl Checker {
-    /// A relay has been sent a message. If it is a removal, this notes what the relay then knew of each user.
-    pub fn note_signs_of_life(&mut self, relay: usize, message: &ToRelay) {
-        let ToRelay::Submit { submission, .. } = message else {
-            return;
-        };
-        let change = submission.entry.roster().map(|it| &it.change);
-        if !matches!(change, Some(Change::Circle(CircleChange::Remove { .. }))) {
-            return;
-        }
-        let (silence, mut latest) = (&mut self.key_holders.silence, BTreeMap::new());
-        for (&device, &user) in &self.members.devices {
-            let logged = self.log.iter().rfind(|it| it.record.entry.author == device);
-            let welcomed = silence.welcomed.get(&(relay, device)).copied();
-            let sign = welcomed.max(logged.map(|it| it.record.saved_at * 1000));
-            if let Some(sign) = sign.filter(|_| !self.members.consent.is_suspended(device)) {
-                let hers = latest.entry(user).or_default();
-                *hers = sign.max(*hers);
-            }
-        }
-        // The custodian's paper key shows no life after the entry that printed it.
-        for (key, _, user) in self.members.unused(CodeKind::PaperKey) {
-            let prints = |change: &Change| matches!(change, Change::Store(StoreChange::Invite { keys, .. }) if keys.id() == key);
-            let printed = (self.log.iter().map(|it| &it.record))
-                .find(|it| it.entry.roster().is_some_and(|it| prints(&it.change)));
-            if let Some(printed) = printed.filter(|_| self.members.custodian == Some(user)) {
-                let hers = latest.entry(user).or_default();
-                *hers = (printed.saved_at * 1000).max(*hers);
-            }
-        }
-        (silence.removals.entry((relay, submission.entry.stamp.id))).or_insert(latest);
-    }
-
-    /// A relay has said something to a device, at this time of day.
-    pub fn note_silence(
-        &mut self,
-        (relay, device): (usize, DeviceId),
-        message: &ToDevice,
-        unix_ms: u64,
-    ) {
-        let (silence, retention_ms) = (&mut self.key_holders.silence, self.trimmed.retention_ms);
-        match message {
-            ToDevice::Welcome { .. } => _ = silence.welcomed.insert((relay, device), unix_ms),
-            ToDevice::Refused { id, refusal, .. } => {
-                let mut signs = silence.removals.remove(&(relay, *id)).unwrap_or_default();
-                signs.retain(|_, at| *at + retention_ms <= unix_ms);
-                if *refusal == Refusal::Denied(Rejection::WouldDestroy.into()) {
-                    (silence.silent.entry(*id).or_default()).extend(signs.into_keys());
-                }
-            }
-            _ => {}
-        }
-    }
-
-    /// A relay that starts again knows of no earlier connection, and judges a repeated removal anew.
-    pub fn forget_connections_to(&mut self, relay: usize) {
-        (self.key_holders.silence.welcomed).retain(|(to, _), _| *to != relay);
-        (self.key_holders.silence.removals).retain(|(to, _), _| *to != relay);
     }
 }
 

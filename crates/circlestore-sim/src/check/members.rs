@@ -83,6 +83,8 @@ pub struct Members {
     /// When each device last became read-only in an audience.
     demotions: BTreeMap<(DeviceId, Audience), u64>,
     codes: BTreeMap<DeviceId, ModelCode>,
+    /// The revocations that have ended a paper key.
+    pub paper_keys_ended_at: BTreeSet<u64>,
 }
 
 impl Members {
@@ -287,8 +289,9 @@ impl Members {
     fn allows_in_store(&self, author: UserId, change: &StoreChange) -> bool {
         let is_admin = self.admins.contains(&author);
         match change {
-            // Restarts have a story of their own.
-            StoreChange::Found { .. }
+            // Restarts and reinstatements have stories of their own.
+            StoreChange::Reinstate(_)
+            | StoreChange::Found { .. }
             | StoreChange::Join { .. }
             | StoreChange::Copy { .. }
             | StoreChange::Restart(_) => false,
@@ -319,6 +322,7 @@ impl Members {
             }),
             // What it says is checked against the oracle's schema.
             StoreChange::Anchor(_) => true,
+            StoreChange::Settle(_) => true,
             StoreChange::Retract(position) => self.consent.proposals.iter().any(|it| {
                 it.position == position.0
                     && match it.suspended.is_empty() {
@@ -332,6 +336,7 @@ impl Members {
     fn allows_in_circle(&self, author: DeviceId, circle: CircleId, change: &CircleChange) -> bool {
         match change {
             CircleChange::Create { .. } => self.may_create(author),
+            CircleChange::Reinstate(_) => false,
             CircleChange::Add { users, .. } => {
                 self.may_admit(author, circle)
                     && users.iter().all(|user| {
@@ -369,7 +374,7 @@ impl Members {
             self.consent.note(user, change, losers);
         }
         match change {
-            StoreChange::Restart(_) => {}
+            StoreChange::Restart(_) | StoreChange::Reinstate(_) | StoreChange::Settle(_) => {}
             StoreChange::Found { start, .. } => {
                 self.is_format_five = start.format() < circlestore_protocol::StoreFormat::SIX;
                 self.limits_creators = start.format() > circlestore_protocol::StoreFormat::SIX;
@@ -430,7 +435,11 @@ impl Members {
                 inherit(&mut self.demotions, *original, author);
             }
             StoreChange::Revoke { users, devices } => {
+                let papers = self.unused(CodeKind::PaperKey).count();
                 self.revoke(users, &[&devices[..], &line].concat());
+                if self.unused(CodeKind::PaperKey).count() < papers {
+                    self.paper_keys_ended_at.insert(position);
+                }
                 let keepers = std::mem::take(&mut self.keepers).into_iter();
                 self.keepers = keepers
                     .filter(|it| self.is_format_five || self.has_user(*it))
@@ -628,7 +637,7 @@ impl Members {
                     .push((user, manages == Some(true)));
                 self.last_departure = position;
             }
-            CircleChange::Rename { .. } => {}
+            CircleChange::Rename { .. } | CircleChange::Reinstate(_) => {}
             CircleChange::Demote { user, .. } => {
                 let members = self.circles.entry(circle).or_default().iter_mut();
                 let present = members.filter(|it| it.0 == *user).map(|it| &mut it.1);

@@ -12,6 +12,7 @@ mod expected;
 mod goals;
 mod holds;
 mod identities;
+mod kept_keys;
 mod key_holders;
 mod lanes;
 mod last_copies;

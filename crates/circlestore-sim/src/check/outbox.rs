@@ -791,7 +791,7 @@ impl Checker {
         }
         // Another id may yet send what this one rejects, or may have sent it behind a snapshot.
         let has_cause = |error: &str| {
-            item.rejected_as.contains(error) || self.has_cause_to_reject(phone, (id, item), error)
+            item.rejected_as.contains(error) || self.has_cause_to_reject(phone, item, error)
         };
         let may_be_sent_elsewhere = match item.is_write && !item.is_migration {
             true => has_cause("NotPermitted"),
@@ -821,7 +821,7 @@ impl Checker {
                 item.is_write()
                     && ["AccessLost", "NotPermitted", "CircleClosed"]
                         .iter()
-                        .any(|error| self.has_cause_to_reject(phone, (id, item), error))
+                        .any(|error| self.has_cause_to_reject(phone, item, error))
             }
         };
         has_later_copy
@@ -857,7 +857,7 @@ impl Checker {
         let item = self.watched[phone].items.get(&id);
         ensure!(
             item.is_none_or(|item| item.rejected_as.contains(error)
-                || self.has_cause_to_reject(phone, (id, item), error)),
+                || self.has_cause_to_reject(phone, item, error)),
             Outcome,
             "d{phone} rejects the {} {id} as {error}, and the log shows no cause",
             item.map_or("item", |it| &it.kind)
@@ -894,8 +894,7 @@ impl Checker {
             let holders = Vec::from_iter(self.holders_of(entry.author, id));
             let has_cause = |phone: &usize| {
                 let item = &self.watched[*phone].items[&id];
-                item.rejected_as.contains(error)
-                    || self.has_cause_to_reject(*phone, (id, item), error)
+                item.rejected_as.contains(error) || self.has_cause_to_reject(*phone, item, error)
             };
             is_known |=
                 holders.iter().any(has_cause) && !self.positions.contains_key(&(entry.author, id));
@@ -943,15 +942,10 @@ impl Checker {
     pub fn causes_to_reject(&self, phone: usize, id: WriteId) -> Vec<&'static str> {
         let item = &self.watched[phone].items[&id];
         let errors = Rejection::all().map(|it| it.name());
-        Vec::from_iter(errors.filter(|it| self.has_cause_to_reject(phone, (id, item), it)))
+        Vec::from_iter(errors.filter(|it| self.has_cause_to_reject(phone, item, it)))
     }
 
-    fn has_cause_to_reject(
-        &self,
-        phone: usize,
-        (id, item): (WriteId, &ObservedItem),
-        error: &str,
-    ) -> bool {
+    fn has_cause_to_reject(&self, phone: usize, item: &ObservedItem, error: &str) -> bool {
         let (device, members) = (self.watched[phone].id, &self.members);
         let lost = |audience: &Audience| {
             members.lost_since(device, *audience, item.made_at)
@@ -991,12 +985,7 @@ impl Checker {
             Made::Change { .. }
                 if error == "WouldDestroy"
                     && item.removes.as_ref().is_some_and(|(circle, users)| {
-                        self.key_holders.explain(
-                            *circle,
-                            users,
-                            item.made_at,
-                            (id, self.watched[phone].user),
-                        )
+                        self.key_holders.explain(*circle, users, item.made_at)
                     }) =>
             {
                 true

@@ -225,7 +225,7 @@ pub const MUTANTS: &[Mutant] = &[
             "(CloseReason::Revoked, _) => syncer.transact(crate::sync::receive::writes::replay_store)?,"),
     ]},
     Mutant { name: "revoked-device-keeps-its-seed", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/revocation.rs", "traces::erase_seed(batch.database, batch.identity.keys())?;", ""),
+        edit("circlestore/src/sync/kept_keys.rs", "traces::erase_seed(batch.database, batch.identity.keys())", "Ok(())"),
     ]},
     Mutant { name: "revoked-device-is-served-as-any", breaks: Secrecy, edits: &[
         edit("circlestore-relay/src/session/greeting.rs", "if is_revoked {", "if is_revoked && false {"),
@@ -490,7 +490,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(ROSTER_PLAN, "|| has_just_entered)", "|| has_just_entered && false)"),
     ]},
     Mutant { name: "a-live-devices-first-wraps-are-trimmed", breaks: Saved, edits: &[
-        edit("circlestore-relay/src/trimming/rosters.rs", "holder.span.until.is_none()", "holder.span.until.is_none() && false"),
+        edit("circlestore-relay/src/trimming/rosters.rs", "!holder.span.until.is_some_and(has_ended_for_good)", "!holder.span.until.is_some_and(has_ended_for_good) && false"),
     ]},
     Mutant { name: "a-cache-is-believed", breaks: Detection, edits: &[
         edit("circlestore/src/sync/connection/chunk_cache.rs", "Chunk::of(body).hash == hash", "Chunk::of(body).hash == hash || true"),

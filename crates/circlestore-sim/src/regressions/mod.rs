@@ -176,9 +176,11 @@ fn a_reset_passes_a_spanning_write_that_waits_for_the_stores_key() {
 #[test]
 fn a_write_whose_circle_is_lost_while_it_lacks_a_key_says_why_it_has_no_verdict() {
     stage(3, |world, circle| {
+        world.take_offline(NURSE);
+        // He is the only member who is there to open the next epoch.
+        liar::make_liar(world, LIAR, 0, 4);
         world.change(FOUNDER, |device| device.leave_circle(circle))?;
         world.settle()?;
-        world.take_offline(NURSE);
         world.insert(NURSE, &[circle.into()])?;
         write_with_a_withheld_key(world, circle.into())?;
         world.phones[NURSE].offline_until = 0;

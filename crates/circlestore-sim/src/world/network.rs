@@ -73,7 +73,7 @@ pub struct SimulatedConnection {
     /// Joins fragments, since the checker and a deceitful relay deal in whole messages.
     fragments: FlowReceiver,
     /// Where the log ended when it was opened.
-    opened_at: u64,
+    pub opened_at: u64,
     /// The id that its device had then.
     device: circlestore::DeviceId,
     /// A removal that the next block must end before.
@@ -138,7 +138,6 @@ impl World {
 
     /// Closes every connection of a relay that is about to die.
     pub fn sever(&mut self, relay: usize) {
-        self.checker.forget_connections_to(relay);
         let now = self.now();
         for connection in &mut self.connections {
             if connection.far_end.take_if(|(to, _)| *to == relay).is_some() {
@@ -200,7 +199,6 @@ impl World {
                         .note(|| format!("an old connection brings {}", describe_request(message)));
                 }
                 self.deceit.edit_request(connection.phone, message);
-                self.checker.note_signs_of_life(relay, message);
                 let bytes = encode(message);
                 self.diary.witness(&bytes);
                 self.relays.running[relay].send(id, bytes);
@@ -241,9 +239,6 @@ impl World {
                     continue;
                 };
                 self.checker.relay_said(phone, &message)?;
-                let unix_ms = super::entropy::DAWN_UNIX_MS + self.now();
-                self.checker
-                    .note_silence((relay, device), &message, unix_ms);
                 self.checker
                     .check_sent_to_revoked(phone, device, opened_at, &message)?;
                 let removal = &mut self.connections[index].removal;

@@ -18,6 +18,8 @@ pub struct App {
     pub syncer: Syncer,
     pub events: Arc<Mutex<Vec<Event>>>,
     pub screens: Vec<Screen>,
+    /// Where the log ended when this process began the latest connection whose greeting it has finished.
+    pub greeted_at: u64,
     _subscription: Subscription,
 }
 
@@ -31,6 +33,7 @@ impl App {
             device,
             events,
             screens: Vec::new(),
+            greeted_at: 0,
             _subscription,
         })
     }

@@ -6,7 +6,7 @@ use circlestore_protocol::{Intent, Position, Right, Setting, StoreFormat, UserId
 use super::{destruction, membership};
 use crate::{
     Device, Error, Result,
-    storage::{Sql, WITHOUT_CONSENT},
+    storage::{Sql, WITHOUT_CONSENT, parsed},
 };
 
 impl Device {
@@ -84,8 +84,21 @@ impl Device {
     /// Takes back one of this user's proposals. It is rejected as `Superseded` if that has ended.
     ///
     /// Any admin may retract a proposal that has [suspended](Self::revoke) devices, which reinstates them.
+    /// This also takes back a revocation or a removal that `circlestore_proposals` lists as `revoked` or `removed`.
     pub fn retract_proposal(&self, proposal: Position) -> Result<WriteId> {
-        self.queue_change(Intent::Retract(proposal))
+        self.enqueue(|database, id| {
+            let sql = "SELECT coalesce(content ->> 'circle', 'store') FROM circlestore_proposals
+                       WHERE id = ? AND kind IN ('revoked', 'removed')";
+            let listed = database.select(sql, [proposal.0.cast_signed()], |row| parsed(row, 0))?;
+            let intent = match listed.first() {
+                Some(&audience) => Intent::Reinstate {
+                    audience,
+                    change: proposal,
+                },
+                None => Intent::Retract(proposal),
+            };
+            membership::push_change(database, id, intent)
+        })
     }
 
     /// Whether the store has an earlier format than this library's. If so, the device raises it when it next syncs,

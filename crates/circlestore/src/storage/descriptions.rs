@@ -26,6 +26,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         Intent::Grant { .. } => "grant",
         Intent::Set(_) => "setting",
         Intent::Retract(_) => "retract",
+        Intent::Reinstate { .. } => "reinstate",
         Intent::Open { .. } => "reset",
         Intent::Enter { .. } => "enter",
         Intent::Restart(_) => "restart",
@@ -37,6 +38,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         | Intent::Rewrap { .. }
         | Intent::Snapshot { .. }
         | Intent::Anchor(_)
+        | Intent::Settle(_)
         | Intent::Propose(_) => "",
     }
 }
@@ -69,6 +71,10 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
         Intent::Set(Setting::LimitCreators(limited)) => json!({ "limit_creators": limited }),
         Intent::Set(Setting::Consent(threshold)) => json!({ "consent_above": threshold }),
         Intent::Set(Setting::Format(format)) => json!({ "format": format.0 }),
+        Intent::Reinstate { audience, change } => {
+            json!({ "audience": audience.to_string(), "change": change.0 })
+        }
+        Intent::Settle(change) => json!({ "change": change.0 }),
         Intent::Retract(proposal) => json!({ "proposal": proposal.0 }),
         Intent::ConfirmDevice { user, device } => {
             json!({ "user": user.to_string(), "device": device.to_string() })

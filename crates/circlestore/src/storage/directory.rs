@@ -344,7 +344,7 @@ impl<'a> Directory<'a> {
             .map(drop)
     }
 
-    /// Lists the store's settings, and the proposals that wait for a second admin.
+    /// Lists the store's settings, and the proposals that wait for a second admin, and the revocations that can be taken back.
     pub fn show_settings(&self, rosters: &Rosters) -> Result<()> {
         let (store, consent) = (rosters.store(), rosters.store().consent());
         self.0.run(
@@ -353,7 +353,18 @@ impl<'a> Directory<'a> {
         )?;
         let format = "REPLACE INTO circlestore_settings VALUES ('format', ?)";
         self.0.run(format, [store.format().0])?;
-        self.0.run("DELETE FROM circlestore_proposals", [])?;
+        let sql = "DELETE FROM circlestore_proposals WHERE kind != 'removed'";
+        self.0.run(sql, [])?;
+        for (position, revocation) in store.provisional_revocations() {
+            let ended = revocation
+                .ended
+                .iter()
+                .filter_map(|it| store.principal(*it));
+            let users = std::collections::BTreeSet::from_iter(ended.map(|it| it.user.to_string()));
+            let devices = Vec::from_iter(revocation.ended.iter().map(ToString::to_string));
+            let content = serde_json::json!({ "owners": users, "devices": devices });
+            self.show_proposal(position, revocation.author, "revoked", &content)?;
+        }
         for proposal in consent.proposals() {
             let intent = proposal.motion.clone().into();
             let (mut content, suspended) =
@@ -361,16 +372,50 @@ impl<'a> Directory<'a> {
             if !suspended.is_empty() {
                 content["suspended"] = suspended.iter().map(ToString::to_string).collect();
             }
-            let row = (
-                proposal.position.0.cast_signed(),
-                proposal.user.to_string(),
-                kind_of(&intent),
-                content.to_string(),
-            );
-            self.0
-                .run("INSERT INTO circlestore_proposals VALUES (?, ?, ?, ?)", row)?;
+            self.show_proposal(proposal.position, proposal.user, kind_of(&intent), &content)?;
         }
         Ok(())
+    }
+
+    /// Lists the removals from a circle that the viewer can take back. Her own takes the circle's keys.
+    pub fn show_removals(
+        &self,
+        rosters: &Rosters,
+        (viewer, has_keys): (UserId, bool),
+        id: CircleId,
+    ) -> Result<()> {
+        let sql =
+            "DELETE FROM circlestore_proposals WHERE kind = 'removed' AND content ->> 'circle' = ?";
+        self.0.run(sql, [id.to_string()])?;
+        let open = (rosters.circle(id).into_iter())
+            .flat_map(|it| it.removals_open_to(rosters.store(), viewer));
+        for removal in open.filter(|it| has_keys || !it.users.contains(&viewer)) {
+            let users = Vec::from_iter(removal.users.iter().map(ToString::to_string));
+            let content = serde_json::json!({ "circle": id.to_string(), "users": users });
+            self.show_proposal(removal.position, removal.author, "removed", &content)?;
+        }
+        Ok(())
+    }
+
+    fn show_proposal(
+        &self,
+        id: Position,
+        proposer: UserId,
+        kind: &str,
+        content: &serde_json::Value,
+    ) -> Result<()> {
+        let row = (
+            id.0.cast_signed(),
+            proposer.to_string(),
+            kind,
+            content.to_string(),
+        );
+        self.0
+            .run(
+                "REPLACE INTO circlestore_proposals VALUES (?, ?, ?, ?)",
+                row,
+            )
+            .map(drop)
     }
 
     /// The codes whose holders' names were sealed with a key that this device did not have.

@@ -164,7 +164,9 @@ impl Task {
                 | Intent::Demote { circle, .. }
                 | Intent::Enter { circle, .. },
             ) => Some((*circle).into()),
-            Self::Change(Intent::Open { audience, .. }) => Some(*audience),
+            Self::Change(Intent::Open { audience, .. } | Intent::Reinstate { audience, .. }) => {
+                Some(*audience)
+            }
             Self::Change(_) | Self::Code(_) => Some(Audience::Store),
         }
     }

@@ -23,6 +23,7 @@ mod connection;
 mod copies;
 mod files;
 mod freshness;
+mod kept_keys;
 mod legacy_restarts;
 mod load;
 mod merger;
@@ -143,6 +144,8 @@ pub struct Syncer {
     stays_connected: bool,
     /// The app may have asked for a reload since that was last looked up.
     may_have_to_reload: bool,
+    /// The device has been revoked and has kept its keys, and no relay has yet said what has become of that.
+    awaits_an_answer: bool,
     /// A transaction failed, so what is in memory may be ahead of what is on disk.
     ahead_of_disk: bool,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
@@ -168,7 +171,9 @@ impl Syncer {
     /// Reads the device's rosters and keys.
     pub fn new(device: &Device) -> Result<Self> {
         let has_traces = !device.wipe_traces();
+        let awaits_an_answer = (device.lock()).read(|it| kept_keys::awaits_an_answer(it))?;
         let mut syncer = Self {
+            awaits_an_answer,
             sync_state: device.lock().read(|database| {
                 device.refresh_identity(database)?;
                 SyncState::load(database, device.store())
@@ -532,7 +537,11 @@ impl Syncer {
             sync_state,
             ..
         } = self;
-        if sync_state.revoked && !self.ahead_of_disk && !session.has_work() {
+        if sync_state.revoked
+            && !self.awaits_an_answer
+            && !self.ahead_of_disk
+            && !session.has_work()
+        {
             SyncStatus::Revoked
         } else if session.is_over() {
             SyncStatus::Reconnect

@@ -1,5 +1,5 @@
 //! The end of a device that has been revoked: it decides its saved writes, and then erases its
-//! rows, keys and seed.
+//! rows. Its keys and seed go with them, unless it must [keep those](super::kept_keys).
 //!
 //! One that is connected at the time reads the log up to its revocation. One that connects later is
 //! sent only the writes that decide its own, in their audiences and the store. Either way it acts
@@ -13,14 +13,14 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, Identity, Position, Rejection};
 
 use super::{
-    copies,
+    copies, kept_keys,
     load::{rereading, transfer},
     receive::{batch::ReceiveBatch, circles},
     sync_state::SyncState,
 };
 use crate::{
     Event, ItemState, OutboxItem, Result,
-    storage::{Database, held_over, traces},
+    storage::{Database, held_over},
 };
 
 /// Follows a `Welcome`. If the revocation came before it, the circles that no verdict needs get
@@ -101,11 +101,9 @@ fn erase_device(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     held_over::forget(batch.database, Audience::Store)?;
     batch.database.directory().clear()?;
     super::recovery::forget_everything(batch)?;
-    circles::drop_unused_keys(batch)?;
-    circles::drop_keys(batch, Audience::Store)?;
-    traces::erase_seed(batch.database, batch.identity.keys())?;
     batch.database.progress_mut().identity.settle();
     batch.database.progress_mut().revoked = true;
+    kept_keys::follow_erasure(batch)?;
     batch.unsaved.purged.insert(Audience::Store);
     batch.events.push(Event::AccessLost(Audience::Store));
     Ok(())

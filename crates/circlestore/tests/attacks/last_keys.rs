@@ -1,15 +1,11 @@
 //! No circle loses its last key unless someone has asked for that.
 
-use std::time::Duration;
-
 use circlestore::{Allow, Device};
-use circlestore_relay::Limits;
 
 use crate::{
     backups::{Ward, take},
     recovery::with_code,
-    stage::{SCHEMA, Stage, founder},
-    suspension::{Office, error_of, notes, office, user},
+    suspension::{error_of, notes, office, user},
 };
 
 #[test]
@@ -141,46 +137,6 @@ fn a_tablet_that_missed_a_key_does_not_stand_in_for_its_users_phone() {
     assert_eq!(office.standing(&ben), "Suspended");
 }
 
-fn long_silence() -> Duration {
-    Limits::default().retention + Duration::from_secs(60)
-}
-
-#[test]
-fn a_device_that_has_been_silent_for_a_retention_is_no_safe_copy_of_a_circle() {
-    let signs_of_life: [fn(&mut Office, &Device); 3] = [
-        |_, _| {},
-        |office, cleo| office.stage.sync(&[cleo]),
-        |office, cleo| {
-            office.write(cleo, "second");
-            office.stage.sync(&[cleo]);
-            office.stage.restart_relay();
-            (office.stage.relay).set_unix_ms(long_silence().as_millis() as u64 + 60_000);
-        },
-    ];
-    for (admins, allow) in [(1, Allow::default()), (2, Allow::DESTROY)] {
-        let standings = signs_of_life.map(|sign| {
-            let (mut office, [ada, ben, cleo, _]) = office(admins);
-            office.stage.relay.advance(long_silence());
-            sign(&mut office, &cleo);
-            office.revoke(&ada, &[&ben], allow);
-            office.standing(&ben)
-        });
-        assert_eq!(standings, ["Suspended", "revoked", "revoked"]);
-    }
-}
-
-#[test]
-fn a_member_leaves_a_circle_to_a_long_silent_one_only_once_she_has_shown_herself() {
-    let (mut office, [_, ben, cleo, _]) = office(1);
-    office.stage.relay.advance(long_silence());
-    let errors = [(); 2].map(|()| {
-        let leave = ben.leave_circle(office.team).unwrap();
-        office.stage.sync(&[&ben, &cleo]);
-        error_of(&ben, leave)
-    });
-    assert_eq!(errors, [Some("WouldDestroy".into()), None]);
-}
-
 #[test]
 fn a_restored_phones_former_id_keeps_no_circle_alive() {
     let (mut ward, ben) = Ward::new(false);
@@ -200,17 +156,16 @@ fn a_paper_key_that_nobody_has_shown_is_no_safe_copy_of_a_circle() {
     let (mut office, [ada, ben, cleo, _]) = office(1);
     let paper = cleo.paper_key().unwrap().code;
     office.stage.sync(&[&cleo]);
-    office.stage.relay.advance(long_silence());
-    let leave = ben.leave_circle(office.team).unwrap();
-    office.stage.sync(&[&ben]);
-    assert_eq!(error_of(&ben, leave).as_deref(), Some("WouldDestroy"));
     office.revoke(&ada, &[&ben], Allow::default());
-    assert_eq!(office.standing(&ben), "Suspended");
-
+    assert_eq!(office.standing(&ben), "revoked");
     office.answer(&ada, Device::retract_proposal);
+    office.stage.sync(&[&ben]);
+    assert_eq!(notes(&ben), ["first".into()]);
+
     let new_phone = with_code(&paper);
-    office.stage.sync(&[&new_phone]);
     office.revoke(&ada, &[&ben], Allow::default());
+    office.stage.sync(&[&new_phone]);
+    office.answer(&ada, Device::retract_proposal);
     assert_eq!(office.standing(&ben), "revoked");
     assert_eq!(notes(&new_phone), ["first".into()]);
 }
@@ -248,86 +203,4 @@ fn a_suspended_phone_is_erased_once_its_paper_key_has_been_used_and_confirmed() 
         assert_eq!(office.standing(&ben), "revoked");
         assert_eq!(notes(&new_phone), ["first".into()]);
     }
-}
-
-/// Ben has a circle of his own, and the custodian's paper key is older than the retention.
-fn office_with_a_silent_custodian() -> (Office, [Device; 3]) {
-    let mut stage = Stage::with_default_settings(founder(SCHEMA));
-    let ada = stage.ada.clone();
-    let paper = ada.name_custodian("Vault").unwrap().code;
-    ada.limit_circle_creators(false).unwrap();
-    let ben = stage.hire("Ben");
-    let team = stage.circle(&ben, &[]);
-    let mut office = Office { stage, team };
-    office.write(&ben, "first");
-    office.stage.sync(&[&ben, &ada]);
-    office.stage.relay.advance(long_silence());
-    (office, [ada, ben, with_code(&paper)])
-}
-
-#[test]
-fn a_revocation_leaves_a_circle_to_a_long_silent_custodian_only_once_she_has_shown_her_key() {
-    let (mut office, [ada, ben, vault]) = office_with_a_silent_custodian();
-    office.revoke(&ada, &[&ben], Allow::default());
-    assert_eq!(office.standing(&ben), "Suspended");
-    // A plain revocation never makes a suspension final, so that is taken back before each new try.
-    office.answer(&ada, Device::retract_proposal);
-    office.revoke(&ada, &[&ben], Allow::default());
-    assert_eq!(office.standing(&ben), "Suspended");
-    office.answer(&ada, Device::retract_proposal);
-    office.stage.sync(&[&vault, &ada]);
-    office.revoke(&ada, &[&ben], Allow::default());
-    assert_eq!(office.standing(&ben), "revoked");
-    assert_eq!(notes(&vault), ["first".into()]);
-}
-
-#[test]
-fn a_circle_outlasts_its_last_members_leave_although_the_custodians_paper_key_is_lost() {
-    let (mut office, [_, ben, _]) = office_with_a_silent_custodian();
-    ben.leave_circle(office.team).unwrap();
-    office.stage.sync(&[&ben]);
-    assert_ne!(notes(&ben), [], "no device that is left has the circle");
-}
-
-#[test]
-fn a_removal_leaves_a_circle_to_a_long_silent_custodian_once_she_has_shown_her_key_or_if_it_may_destroy()
- {
-    for is_shown in [false, true] {
-        let (mut office, [ada, ben, vault]) = office_with_a_silent_custodian();
-        let removal = ada.remove_members(office.team, &[user(&ben)]).unwrap();
-        office.stage.sync(&[&ada]);
-        assert_eq!(error_of(&ada, removal).as_deref(), Some("WouldDestroy"));
-        let allow = if is_shown {
-            office.stage.sync(&[&vault]);
-            Allow::default()
-        } else {
-            Allow::DESTROY
-        };
-        ben.leave_circle_with(office.team, allow).unwrap();
-        office.stage.sync(&[&ben, &vault]);
-        assert_eq!(notes(&ben), []);
-        assert_eq!(notes(&vault), ["first".into()]);
-    }
-}
-
-// Known issue L25.
-#[test]
-#[should_panic(expected = "no device that is left has the circle")]
-fn a_circle_outlasts_a_leave_just_after_its_other_members_phone_was_lost() {
-    let (mut office, [_, ben, lost_phone, _]) = office(1);
-    drop(lost_phone);
-    ben.leave_circle(office.team).unwrap();
-    office.stage.sync(&[&ben]);
-    assert_ne!(notes(&ben), [], "no device that is left has the circle");
-}
-
-#[test]
-fn a_relay_remembers_who_has_synced_although_it_has_closed_the_idle_store() {
-    let (mut office, [_, ben, cleo, _]) = office(1);
-    office.stage.relay.advance(long_silence());
-    office.stage.sync(&[&cleo]);
-    office.stage.relay.advance(Duration::from_secs(3600));
-    let leave = ben.leave_circle(office.team).unwrap();
-    office.stage.sync(&[&ben]);
-    assert_eq!(error_of(&ben, leave), None);
 }

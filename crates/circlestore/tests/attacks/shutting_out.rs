@@ -181,7 +181,8 @@ fn with_consent(above: u32) -> (Stage, [Device; 3]) {
 }
 
 fn only_proposal(device: &Device) -> Position {
-    match column(device, "SELECT id FROM circlestore_proposals")[..] {
+    let sql = "SELECT id FROM circlestore_proposals WHERE kind NOT IN ('revoked', 'removed')";
+    match column(device, sql)[..] {
         [Value::Integer(id)] => Position(id.cast_unsigned()),
         ref others => panic!("the proposals are {others:?}"),
     }

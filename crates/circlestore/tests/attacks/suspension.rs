@@ -154,7 +154,8 @@ fn only_a_second_admin_or_the_only_one_makes_it_final() {
     two.answer(&dan, Device::consent_to);
     assert_eq!([&ben, &cleo].map(|it| two.standing(it)), ["revoked"; 2]);
     assert_eq!(notes(&ben), []);
-    assert_eq!(column(&dan, "SELECT id FROM circlestore_proposals"), []);
+    let listed = column(&dan, "SELECT kind FROM circlestore_proposals");
+    assert_eq!(listed, ["revoked".into()]);
 
     let (mut one, [ada, ben, cleo, _]) = office(1);
     one.revoke(&ada, &[&ben, &cleo], Allow::default());

@@ -70,17 +70,26 @@ fn an_only_admins_paper_key_outranks_the_admins_whom_her_stolen_phone_appoints()
     assert_ne!(office.standing(&thief), "in", "the thief keeps the store");
 }
 
-// Known issue L7.
 #[test]
-#[should_panic(expected = "the thief has erased the circle")]
-fn a_users_own_circle_outlasts_whatever_her_stolen_phone_does() {
-    let (mut office, [_, phone, cleo, _]) = office(1);
-    let paper = phone.paper_key().unwrap().code;
-    cleo.leave_circle(office.team).unwrap();
-    (phone.leave_circle_with(office.team, Allow::DESTROY)).unwrap();
-    let laptop = with_code(&paper);
-    office.stage.sync(&[&cleo, &phone, &laptop]);
-    assert_ne!(notes(&laptop), [], "the thief has erased the circle");
+fn a_users_own_circle_outlasts_her_stolen_phones_leave() {
+    for is_admin in [false, true] {
+        let (mut office, [ada, phone, cleo, _]) = office(1);
+        ada.set_admin(user(&phone), is_admin).unwrap();
+        let paper = phone.paper_key().unwrap().code;
+        cleo.leave_circle(office.team).unwrap();
+        office.stage.sync(&[&ada, &cleo, &phone]);
+        // A second removal must not hide who made the first.
+        for _ in 0..2 {
+            (phone.leave_circle_with(office.team, Allow::DESTROY)).unwrap();
+            office.stage.sync(&[&phone]);
+        }
+        let laptop = with_code(&paper);
+        office.stage.sync(&[&laptop]);
+        laptop.revoke(&[], &[phone.id()]).unwrap();
+        office.answer(&laptop, Device::retract_proposal);
+        assert_eq!(notes(&laptop), ["first".into()]);
+        assert_eq!(office.standing(&phone), "revoked");
+    }
 }
 
 // Known issue K55.

@@ -101,6 +101,8 @@ impl Light {
             | ToDevice::Kept(_)
             | ToDevice::OwnProofs(_)
             | ToDevice::OwnWrites(..)
+            | ToDevice::KeepKeys(_)
+            | ToDevice::ChangesDue(_)
             | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),
             ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping) => {

@@ -96,7 +96,8 @@ impl CircleRoster {
         // An add must not stand in for the confirmation of someone who was removed with her old keys.
         let awaits_confirming = |user: UserId, membership: &Membership| {
             let span = store.user(user).and_then(|it| {
-                it.span_at(position)
+                store
+                    .span_of(user, position)
                     .filter(|span| span.from > it.first_joined())
             });
             let confirmed = (store.confirmed_at(user, position)).filter(|_| {
@@ -127,8 +128,11 @@ impl CircleRoster {
 
     /// Keeps only what is needed to list the members, and to follow the changes to come.
     pub(in crate::roster) fn forget_all_history(&mut self) {
+        // A removal since the newest opening may yet be taken back.
+        let opened = self.record.epochs.opening_before(Rosters::NOW);
         self.members.retain(|_, membership| {
-            membership.forget(Rosters::NOW);
+            let may_return = (membership.periods.last()).is_some_and(|it| it.until > opened);
+            membership.forget(opened.filter(|_| may_return).unwrap_or(Rosters::NOW));
             *membership != Membership::default()
         });
         self.forget_closings(Rosters::NOW);

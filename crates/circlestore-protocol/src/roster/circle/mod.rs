@@ -2,6 +2,7 @@
 
 mod forgetting;
 mod periods;
+mod returning;
 
 use std::collections::BTreeSet;
 
@@ -9,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use thin_vec::ThinVec;
 
 use self::periods::Periods;
+pub use self::returning::OpenRemoval;
 use super::{Period, RosterCore, Rosters, SortedMap, StoreRoster};
 use crate::{
     CircleChange, Denial, DeviceId, Epoch, Position, Rejection, Role, Sealed, UserId,
@@ -322,7 +324,7 @@ impl CircleRoster {
     ) -> Option<Period> {
         let period = self
             .period_at(user, position)
-            .filter(|_| !self.is_barred(user, position))?;
+            .filter(|_| !self.is_barred(user, position) && !store.was_absent(user, position))?;
         store
             .user(user)?
             .cut_to_span(period)
@@ -619,6 +621,9 @@ impl CircleRoster {
                 require_manager(*decided_at)?;
                 require(self.is_closed(position) != *closed, Denial::Unchanged)
             }
+            CircleChange::Reinstate(removal) => self
+                .decide_return(store, actor, *removal, position)
+                .map(drop),
             CircleChange::Create { .. } | CircleChange::Enter { .. } => Err(Denial::Invalid),
         }
     }
@@ -679,8 +684,15 @@ impl CircleRoster {
                 return users.clone();
             }
             CircleChange::Remove { users, .. } => {
+                // Nobody can add to a deserted circle, so there is nothing to supersede but the way back.
+                let is_deserted = store.rules_at(position).departures_await_shown_keys
+                    && !self
+                        .listed(position)
+                        .any(|it| self.has_member(store, it, position));
                 for user in users {
-                    self.remove(*user, author, position);
+                    if !is_deserted || self.period_at(*user, position).is_some() {
+                        self.remove(*user, author, position);
+                    }
                 }
                 self.bar_invites_of_outsiders(store, position);
             }
@@ -693,6 +705,9 @@ impl CircleRoster {
                     .acting_user(author, position)
                     .expect("the decision found the author");
                 self.take_back(store, user, position);
+            }
+            CircleChange::Reinstate(removal) => {
+                return self.enact_return(store, author, *removal, position);
             }
             CircleChange::Rename { epoch, name, .. } => self.name = Some((*epoch, name.clone())),
             CircleChange::Demote { user, .. } => {

@@ -44,6 +44,9 @@ pub(super) const NO_KEYS: Fingerprint = Fingerprint([0; 16]);
 /// - In a join it says that the epochs of its user's circles close. That too is its author's choice.
 const STRICTER_RULE: Option<Fingerprint> = Some(Fingerprint([0xff; 16]));
 
+/// Ends the first keys of a revocation that is [provisional](crate::Provisional).
+const PROVISIONAL: Option<Fingerprint> = Some(Fingerprint([0xfe; 16]));
+
 /// A roster's latest snapshot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct SnapshotMark {
@@ -213,6 +216,9 @@ impl Rosters {
         roster: &RosterChange,
         position: Position,
     ) -> bool {
+        if is_provisional(roster) {
+            return self.store.rules_at(position).departures_await_shown_keys;
+        }
         if spares_circles(roster) {
             return self.store.rules_at(position).proposals_suspend;
         }
@@ -383,7 +389,19 @@ pub(super) fn covers_migrations(roster: &RosterChange) -> bool {
 /// Whether it is a revocation that must not take a circle.
 pub(super) fn spares_circles(roster: &RosterChange) -> bool {
     matches!(roster.change, Change::Store(StoreChange::Revoke { .. }))
-        && roster.first_keys == [STRICTER_RULE]
+        && matches!(
+            roster.first_keys[..],
+            [STRICTER_RULE] | [STRICTER_RULE, PROVISIONAL]
+        )
+}
+
+/// Whether it is a revocation that can be taken back at first.
+pub(super) fn is_provisional(roster: &RosterChange) -> bool {
+    matches!(roster.change, Change::Store(StoreChange::Revoke { .. }))
+        && matches!(
+            roster.first_keys[..],
+            [PROVISIONAL] | [STRICTER_RULE, PROVISIONAL]
+        )
 }
 
 /// Whether it is a join that closes the epochs of its user's circles.
@@ -400,6 +418,11 @@ impl RosterChange {
         {
             self.first_keys = vec![STRICTER_RULE];
         }
+    }
+
+    /// Makes a revocation provisional. That is its last mark.
+    pub(crate) fn make_provisional(&mut self) {
+        self.first_keys.push(PROVISIONAL);
     }
 
     /// If it is a revocation, has relays refuse it where it would take a circle.

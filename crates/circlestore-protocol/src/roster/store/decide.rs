@@ -32,7 +32,10 @@ impl StoreRoster {
         };
         match change {
             Change::Store(
-                StoreChange::Found { .. } | StoreChange::Join { .. } | StoreChange::Copy { .. },
+                StoreChange::Found { .. }
+                | StoreChange::Join { .. }
+                | StoreChange::Copy { .. }
+                | StoreChange::Settle(_),
             )
             | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
             | Change::Snapshot(_)
@@ -82,6 +85,7 @@ impl StoreRoster {
                 | StoreChange::Propose(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)
+                | StoreChange::Reinstate(_)
                 | StoreChange::Restart(_),
             )
             | Change::Circle(
@@ -90,6 +94,7 @@ impl StoreRoster {
                 | CircleChange::Confirm { .. }
                 | CircleChange::Rename { .. }
                 | CircleChange::Demote { .. }
+                | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. }
                 | CircleChange::Enter { .. },
             ) => has_author_gained(),
@@ -279,6 +284,13 @@ impl StoreRoster {
                 require(is_new, Denial::Unchanged)?;
                 require(own().count() < limits::PROPOSALS, Rejection::NeedsConsent)
             }
+            StoreChange::Reinstate(revocation) => {
+                Ok(self.may_reinstate(acting_user()?, *revocation)?)
+            }
+            StoreChange::Settle(revocation) => {
+                acting_user()?;
+                self.decide_settling(*revocation)
+            }
             StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),
             StoreChange::Confirm(device) => {
                 acting_admin()?;
@@ -401,6 +413,12 @@ impl StoreRoster {
         self.requires_consent() && self.has_admin_beside(admin)
     }
 
+    /// Whether another admin has proposed a change, in a store that would need her to.
+    pub(in crate::roster) fn has_consent(&self, admin: UserId, change: &StoreChange) -> bool {
+        let is_seconded = |it: Motion| self.consent.seconder(admin, &it).is_some();
+        self.binds_to_consent(admin) && Motion::of(change).is_some_and(is_seconded)
+    }
+
     /// Whether an admin's migration at `position` loses if it may erase data in circles, because consent is
     /// required and there is another admin.
     ///
@@ -449,6 +467,7 @@ impl StoreRoster {
             StoreChange::Set(Setting::Consent(threshold)) => {
                 threshold.is_none() || *threshold > self.consent.threshold()
             }
+            StoreChange::Reinstate(it) => self.provisional_at(*it).is_some_and(|it| it.had_consent),
             StoreChange::Keeper { trusted, .. } => {
                 *trusted && self.rules().consent_covers_circles_and_keepers
             }
@@ -464,6 +483,7 @@ impl StoreRoster {
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => false,
         }
     }

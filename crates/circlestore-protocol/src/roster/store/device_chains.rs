@@ -157,6 +157,8 @@ impl StoreRoster {
         earlier: &Self,
         known: Position,
     ) -> Result<(), Denial> {
+        let reopened = earlier.with_reinstatements_of(self, known);
+        let earlier = reopened.as_ref().unwrap_or(earlier);
         let keeps_user =
             |(id, user): (UserId, &User)| self.user(id).is_some_and(|it| it.continues(user, known));
         let is_new_user =
@@ -191,6 +193,9 @@ impl StoreRoster {
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
                 && self.keeps_migrations_of(earlier)
+                && self
+                    .provisionals
+                    .continue_from(&earlier.provisionals, known)
                 && self
                     .record
                     .holds

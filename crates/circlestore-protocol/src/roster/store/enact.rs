@@ -164,6 +164,8 @@ impl StoreRoster {
                 });
             }
             StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
+            StoreChange::Reinstate(revocation) => self.reinstate(*revocation, position),
+            StoreChange::Settle(revocation) => self.settle(*revocation),
             StoreChange::Retract(proposal) => self.retract(actor(), *proposal, position),
         }
     }
@@ -252,7 +254,7 @@ impl StoreRoster {
         }
     }
 
-    fn user_mut(&mut self, user: UserId) -> &mut User {
+    pub(super) fn user_mut(&mut self, user: UserId) -> &mut User {
         self.users
             .get_mut(user)
             .expect("the decision found the user")

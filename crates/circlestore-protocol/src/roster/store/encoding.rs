@@ -12,7 +12,7 @@ use serde::{
 use super::StoreRoster;
 
 /// The encoding writes no length for a tuple.
-const MOST_FIELDS: usize = 4;
+const MOST_FIELDS: usize = 5;
 
 /// The fields that every format has.
 #[derive(Serialize)]
@@ -34,6 +34,9 @@ impl Serialize for StoreRoster {
         }
         if rules.invites_are_marked {
             fields.serialize_element(&self.invite_marks)?;
+        }
+        if rules.departures_await_shown_keys {
+            fields.serialize_element(&self.provisionals)?;
         }
         fields.end()
     }
@@ -65,6 +68,9 @@ impl<'de> Visitor<'de> for Fields {
         }
         if roster.rules().invites_are_marked {
             roster.invite_marks = fields.next_element()?.ok_or_else(|| missing(3))?;
+        }
+        if roster.rules().departures_await_shown_keys {
+            roster.provisionals = fields.next_element()?.ok_or_else(|| missing(4))?;
         }
         Ok(roster)
     }

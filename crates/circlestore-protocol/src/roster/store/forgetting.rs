@@ -74,7 +74,13 @@ impl StoreRoster {
         let original = principal.origin.as_ref().map(|origin| origin.original);
         let may_have_siblings =
             (original.and_then(|id| self.principal(id))).is_some_and(|it| !has_ended(it));
-        has_ended(principal) && !is_for_ever && !is_cancelled_invite && !may_have_siblings
+        let may_be_reinstated =
+            (principal.span.until).is_some_and(|it| self.provisional_at(it).is_some());
+        has_ended(principal)
+            && !may_be_reinstated
+            && !is_for_ever
+            && !is_cancelled_invite
+            && !may_have_siblings
     }
 
     pub(in crate::roster) fn forget(&mut self, terms: &SnapshotTerms) {

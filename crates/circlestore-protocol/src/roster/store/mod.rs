@@ -8,6 +8,7 @@ mod forgetting;
 mod invite_marks;
 mod lineage;
 mod migrations;
+mod provisional;
 mod replacement_codes;
 mod revocation;
 mod suspension;
@@ -16,8 +17,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::migrations::{MigrationLink, SchemaStanding};
 pub(super) use self::suspension::Suspensions;
+pub use self::{
+    migrations::{MigrationLink, SchemaStanding},
+    provisional::Provisional,
+};
 use super::{
     Consent, Period, Principal, PrincipalKind, RosterCore, Rosters, User, packed::PackedMap,
 };
@@ -59,6 +63,9 @@ pub struct StoreRoster {
     pub(super) invite_marks: BTreeMap<UserId, invite_marks::InviteMarks>,
     #[serde(skip)]
     pub(super) replacement_codes: replacement_codes::ReplacementCodes,
+    /// It is encoded only from format 9 on.
+    #[serde(skip)]
+    pub(super) provisionals: provisional::Provisionals,
 }
 
 impl StoreRoster {
@@ -375,8 +382,7 @@ impl StoreRoster {
     }
 
     pub(super) fn has_user(&self, user: UserId, position: Position) -> bool {
-        self.user(user)
-            .is_some_and(|user| user.span_at(position).is_some())
+        self.span_of(user, position).is_some()
     }
 
     /// The invite that will enrol, or has enrolled, a user.

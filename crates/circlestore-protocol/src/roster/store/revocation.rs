@@ -3,7 +3,10 @@
 use std::collections::BTreeSet;
 
 use super::StoreRoster;
-use crate::{Change, CodeKind, DeviceId, Principal, Right, Setting, StoreChange, UserId};
+use crate::{
+    Change, CodeKind, DeviceId, Principal, Right, RosterChange, Setting, StoreChange, UserId,
+    roster::snapshot::is_provisional,
+};
 
 impl StoreRoster {
     /// Whether a revocation names a live device or paper key, or the user of one. One that only
@@ -14,13 +17,22 @@ impl StoreRoster {
         named.any(|id| self.is_live_and_lasting(*id))
     }
 
-    /// The codes that a change would end, whose wraps a relay then deletes.
-    pub fn codes_ended_by(&self, change: &Change) -> Vec<DeviceId> {
-        let Change::Store(store_change) = change else {
+    /// The codes that a change would end for good, whose wraps a relay then deletes.
+    pub fn codes_ended_by(&self, roster: &RosterChange) -> Vec<DeviceId> {
+        let Change::Store(change) = &roster.change else {
             return Vec::new();
         };
-        let mut ended = self.revoked_by(store_change);
-        ended.extend(change.sponsor());
+        if let StoreChange::Settle(revocation) = change {
+            let ended = self
+                .provisional_at(*revocation)
+                .into_iter()
+                .flat_map(|it| &it.ended);
+            let is_code = |id: &DeviceId| self.principal(*id).is_some_and(|it| !it.is_device());
+            return ended.copied().filter(is_code).collect();
+        }
+        let mut ended = self.revoked_by(change);
+        ended.retain(|it| !(is_provisional(roster) && self.is_live_and_lasting(*it)));
+        ended.extend(roster.change.sponsor());
         ended.intersection(&self.unused).copied().collect()
     }
 
@@ -70,6 +82,8 @@ impl StoreRoster {
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Restart(_) => BTreeSet::new(),
         }
     }

@@ -20,7 +20,7 @@ impl Suspensions {
         self.0.is_empty()
     }
 
-    fn of(&self, device: DeviceId) -> &[Period] {
+    pub fn of(&self, device: DeviceId) -> &[Period] {
         self.0.get(&device).map_or(&[], Vec::as_slice)
     }
 
@@ -30,9 +30,8 @@ impl Suspensions {
         (self.0.iter()).filter_map(move |(id, periods)| is_held(periods).then_some(*id))
     }
 
-    pub fn begin(&mut self, device: DeviceId, proposal: Position) {
-        let periods = self.0.entry(device).or_default();
-        periods.push(Period::starting(proposal));
+    pub fn add(&mut self, device: DeviceId, period: Period) {
+        self.0.entry(device).or_default().push(period);
     }
 
     /// Ends a device's open periods that began at such proposals, and returns those proposals.
@@ -235,7 +234,7 @@ impl StoreRoster {
         let losers = self.others_losing_devices(admin, &motion.change()).len();
         self.consent.count(admin, None, losers);
         for &device in &devices {
-            self.consent.suspend(device, position);
+            self.consent.suspend_for(device, Period::starting(position));
         }
         self.hold_spared_paper_keys(admin, &devices, position);
         self.close_epochs_of_owners(devices, position);
@@ -277,7 +276,7 @@ impl StoreRoster {
         );
     }
 
-    fn close_epochs_of_owners(
+    pub(super) fn close_epochs_of_owners(
         &mut self,
         devices: impl IntoIterator<Item = DeviceId>,
         position: Position,

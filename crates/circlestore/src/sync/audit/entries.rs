@@ -148,6 +148,11 @@ pub(super) fn roster_audit_action(
         Change::Store(StoreChange::Retract(proposal)) => {
             ("retract", json!({ "proposal": proposal.0 }))
         }
+        Change::Store(StoreChange::Reinstate(change))
+        | Change::Circle(CircleChange::Reinstate(change)) => {
+            ("reinstate", json!({ "change": change.0 }))
+        }
+        Change::Store(StoreChange::Settle(change)) => ("settle", json!({ "change": change.0 })),
         Change::Store(StoreChange::Confirm(device)) => {
             ("confirm", json!({ "device": device.to_string() }))
         }

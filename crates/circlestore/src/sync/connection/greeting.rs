@@ -264,6 +264,8 @@ impl Greeting {
                 ToDevice::Own(_)
                 | ToDevice::OwnProofs(_)
                 | ToDevice::OwnWrites(..)
+                | ToDevice::KeepKeys(_)
+                | ToDevice::ChangesDue(_)
                 | ToDevice::Offer(_)
                 | ToDevice::Probe(_),
                 ConnectionPurpose::RestoredLog(_),

@@ -18,7 +18,7 @@ use crate::{
     storage::{Database, Durability, Enrolment, Sql, WITHOUT_CONSENT, stamped_changes},
     sync::{
         copies::CopyEnrolment,
-        legacy_restarts,
+        kept_keys, legacy_restarts,
         receive::{batch::ReceiveBatch, rosters::drop_false_keys},
         recovery, revocation,
     },
@@ -66,6 +66,12 @@ pub(in crate::sync) fn greet(
         .receive(now_ms, syncer.device.store(), message)?
     {
         GreetingStep::Nothing => {}
+        GreetingStep::PassOn(message) if syncer.awaits_an_answer => {
+            return kept_keys::hear_answer(syncer, message);
+        }
+        GreetingStep::PassOn(ToDevice::KeepKeys(it)) => syncer.session.keep_keys_of(it),
+        // The rest of an answer.
+        GreetingStep::PassOn(_) if syncer.sync_state.revoked && !syncer.session.is_welcome() => {}
         GreetingStep::PassOn(message) => {
             if let ToDevice::Rosters { entries, .. } = &message
                 && legacy_restarts::looks_at_restart_among(syncer, entries)?

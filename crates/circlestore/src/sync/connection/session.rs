@@ -67,6 +67,10 @@ pub(in crate::sync) struct Session {
     /// The device had been revoked by the time of the `Welcome`.
     began_revoked: bool,
 
+    /// The lost audiences whose keys the relay has told the device to keep, and the head of the `Welcome` that followed.
+    kept_keys: Vec<Audience>,
+    welcomed_at: Option<Position>,
+
     /// Whether the outbox had undecided items at the latest poll.
     has_work: bool,
     /// Whether all of them were [waiting for a circle](hidden_circles::outbox_waits).
@@ -89,6 +93,19 @@ pub(in crate::sync) struct Session {
 impl Session {
     pub fn is_open(&self) -> bool {
         matches!(self.phase, SessionPhase::Open { .. })
+    }
+
+    /// Whether the relay has said that the keys of an audience, which was lost at this position, may go.
+    pub fn has_released(&self, audience: Audience, lost_at: Position) -> bool {
+        self.welcomed_at >= Some(lost_at) && !self.kept_keys.contains(&audience)
+    }
+
+    pub fn keep_keys_of(&mut self, audiences: Vec<Audience>) {
+        self.kept_keys = audiences;
+    }
+
+    pub fn note_welcomed_at(&mut self, head: Position) {
+        self.welcomed_at = Some(head);
     }
 
     pub fn is_over(&self) -> bool {
@@ -309,6 +326,10 @@ impl Session {
             }
             (ToDevice::SnapshotsDue(due), true) => {
                 self.sender.sign_snapshots(due);
+                Ok(None)
+            }
+            (ToDevice::ChangesDue(due), _) => {
+                self.sender.log_due_changes(due);
                 Ok(None)
             }
             (ToDevice::Own(receipts), false) => step(InboundAction::Receipts(receipts), vec![]),

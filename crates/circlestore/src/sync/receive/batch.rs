@@ -55,6 +55,8 @@ pub(in crate::sync) struct Unsaved {
     pub codes: BTreeSet<DeviceId>,
     pub has_settings: bool,
     pub members: BTreeSet<CircleId>,
+    /// The circles whose members are as they were, and whose removals may no longer be open.
+    pub removals: BTreeSet<CircleId>,
     pub held: BTreeSet<CircleId>,
     pub transfers: BTreeSet<Audience>,
     pub purged: BTreeSet<Audience>,
@@ -466,6 +468,8 @@ impl<'a> ReceiveBatch<'a> {
         self.session
             .vouching
             .review(circles.chain([Audience::Store]));
+        self.session.note_welcomed_at(head.position);
+        circles::drop_released_keys(self)?;
         revocation::heed_revocation_at_welcome(self, head.position)?;
         // A circle's load has a staging copy of the rows as they are, so they must stay so.
         let staged = self.sync_state.staged.as_ref();

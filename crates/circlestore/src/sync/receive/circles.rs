@@ -15,6 +15,7 @@ use crate::{
     sync::{
         body::PartBody,
         copies::{hidden_circles, listed_writes},
+        kept_keys,
         load::{first_trim_points, loader, retry_state, tails, transfer},
         revocation,
         scope::Scope,
@@ -328,15 +329,35 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     Ok(())
 }
 
+/// The circles whose keys the device has, and which it does not hold.
+fn keyed_but_not_held(batch: &ReceiveBatch<'_>) -> BTreeSet<CircleId> {
+    let keyed = (batch.sync_state.keyring.iter()).filter_map(|(audience, ..)| audience.circle());
+    keyed
+        .filter(|it| !batch.sync_state.held.contains_key(it))
+        .collect()
+}
+
+/// Follows a `Welcome`. Circles that the device has yet to hold keep their keys.
+pub(in crate::sync) fn drop_released_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+    let mut left = keyed_but_not_held(batch);
+    let (me, rosters) = (batch.identity.id(), &batch.sync_state.rosters);
+    left.retain(|it| rosters.access(me, (*it).into(), Rosters::NOW).is_none());
+    drop_unless_needed(batch, left)
+}
+
 pub(in crate::sync) fn drop_unused_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let keyed = batch
-        .sync_state
-        .keyring
-        .iter()
-        .filter_map(|(audience, ..)| audience.circle());
-    let unused: BTreeSet<_> = keyed
-        .filter(|circle| !batch.sync_state.held.contains_key(circle))
-        .collect();
+    drop_unless_needed(batch, keyed_but_not_held(batch))
+}
+
+fn drop_unless_needed(batch: &mut ReceiveBatch<'_>, circles: BTreeSet<CircleId>) -> Result<()> {
+    let mut unused = Vec::new();
+    for circle in circles {
+        if !kept_keys::are_needed(batch, circle)? {
+            unused.push(circle);
+        }
+    }
+    // Its removal can no longer be taken back.
+    batch.unsaved.removals.extend(&unused);
     let outlived = Vec::from_iter(unused.iter().copied().map(Audience::from));
     batch.unsaved.has_old_keys |= !outlived.is_empty();
     batch.unsaved.outlived.extend(outlived);

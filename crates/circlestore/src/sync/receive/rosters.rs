@@ -173,6 +173,9 @@ fn read_change(
         Change::Store(StoreChange::Retract(it)) => {
             batch.sync_state.rosters.store().suspended_by(*it)
         }
+        Change::Store(StoreChange::Reinstate(it)) => {
+            batch.sync_state.rosters.store().reinstated_by(*it)
+        }
         _ => Vec::new(),
     };
     let was_bound = batch.sync_state.is_bound_to_consent(batch.identity.id());
@@ -184,7 +187,7 @@ fn read_change(
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
     let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
-    let scope = match revoked.is_empty() {
+    let scope = match revoked.is_empty() && reinstated.is_empty() {
         true => Scope::of_change(entry, batch.identity.id()),
         false => Scope::All,
     };
@@ -331,6 +334,8 @@ fn read_change(
             | StoreChange::Propose(_)
             | StoreChange::Confirm(_)
             | StoreChange::Retract(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         )
@@ -340,6 +345,7 @@ fn read_change(
             | CircleChange::Confirm { .. }
             | CircleChange::Rename { .. }
             | CircleChange::Demote { .. }
+            | CircleChange::Reinstate(_)
             | CircleChange::Close { .. }
             | CircleChange::Enter { .. },
         )
@@ -651,6 +657,7 @@ unsaved.members.extend(circles.into_iter().flatten());
             StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
+| StoreChange::Reinstate(_) | StoreChange::Settle(_)
             | StoreChange::Keeper { .. }
             | StoreChange::Restart(_),
         ) => unsaved.has_settings = true,
@@ -660,6 +667,7 @@ unsaved.members.extend(circles.into_iter().flatten());
             | CircleChange::Remove { .. }
             | CircleChange::Confirm { .. }
             | CircleChange::Demote { .. }
+| CircleChange::Reinstate(_)
             | CircleChange::Enter { .. },
         )
         // An add must be decided on a list that stands on the resume.
@@ -670,6 +678,8 @@ unsaved.members.extend(circles.into_iter().flatten());
                 .filter(|circle| batch.sync_state.held.contains_key(circle));
             unsaved.held.extend(held);
         }
+        // After it, no removal can be taken back.
+        Change::Key(KeyChange::Open(_)) => unsaved.removals.extend(audience.circle()),
         Change::Store(StoreChange::Revoke { .. } | StoreChange::Anchor(_))
         | Change::Key(_)
         | Change::Snapshot(_) => {}
@@ -825,6 +835,11 @@ pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> 
     if batch.database.progress().device_number.0 != me.span.from {
         batch.database.progress_mut().device_number = (me.span.from, me.ordinal as u16);
         (batch.database.rows_mut()).set_device_number(me.ordinal as u16);
+    }
+    for circle in batch.unsaved.members.union(&batch.unsaved.removals) {
+        let has_keys = (rosters.epochs((*circle).into()).and_then(|it| it.newest()))
+            .is_some_and(|it| keyring.get((*circle).into(), it).is_some());
+        (batch.database.directory()).show_removals(rosters, (me.user, has_keys), *circle)?;
     }
     batch.unsaved.members.iter().try_for_each(|circle| {
         batch

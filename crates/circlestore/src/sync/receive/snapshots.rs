@@ -229,10 +229,12 @@ pub(in crate::sync) fn settle_snapshots(batch: &mut ReceiveBatch<'_>) -> Result<
             .collect(),
         false => pruned.iter().filter_map(|it| it.circle()).collect(),
     };
+    // Whoever has kept a circle's keys may return to it.
+    let keyed = BTreeSet::from_iter(sync_state.keyring.iter().filter_map(|(it, ..)| it.circle()));
     if let Some(user) = sync_state.user_of(batch.identity.id()) {
         for circle in circles
             .into_iter()
-            .filter(|it| !sync_state.held.contains_key(it))
+            .filter(|it| !sync_state.held.contains_key(it) && !keyed.contains(it))
         {
             unsaved
                 .rosters

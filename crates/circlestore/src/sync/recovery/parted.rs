@@ -392,6 +392,7 @@ impl ResumedLog {
             ToDevice::Own(_)
             | ToDevice::OwnProofs(_)
             | ToDevice::OwnWrites(..)
+            | ToDevice::ChangesDue(_)
             | ToDevice::Offer(_)
             | ToDevice::Probe(_) => {
                 return Ok(());

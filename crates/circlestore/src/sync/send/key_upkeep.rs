@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
     Audience, DeviceId, Epoch, Intent, Principal, PrincipalKind, Rosters, SnapshotTerms,
+    message::DueChange,
 };
 
 use super::{pipeline::Pipeline, sealing::SendContext, used_code};
@@ -66,6 +67,10 @@ pub(super) struct KeyUpkeep {
     rotation: Option<Audience>,
     /// The snapshots that the relay has asked for. Each is tried once.
     snapshots: BTreeMap<Audience, SnapshotTerms>,
+    /// The other changes that the relay has asked for. Each is tried once.
+    due_changes: Vec<DueChange>,
+    /// When to open an epoch in each circle that waits for a member to show its keys.
+    show_at: BTreeMap<Audience, u64>,
     /// Whether an upkeep task has gone out since the outbox last had a turn.
     went_last: bool,
 }
@@ -100,6 +105,10 @@ impl KeyUpkeep {
 
     pub fn sign_snapshots(&mut self, due: Vec<(Audience, SnapshotTerms)>) {
         self.snapshots = due.into_iter().collect();
+    }
+
+    pub fn log_due_changes(&mut self, due: Vec<DueChange>) {
+        self.due_changes = due;
     }
 
     /// Another device has signed one.
@@ -215,6 +224,9 @@ impl KeyUpkeep {
             let (audience, void) = (Audience::Store, Vec::new());
             return Some(Intent::Open { audience, void });
         }
+        if let Some(due) = self.due_changes.pop_if(|_| may_open) {
+            return Some(due.into());
+        }
         let (audience, terms) = is_idle.then(|| self.snapshots.pop_first())??;
         Some(Intent::Snapshot { audience, terms })
     }
@@ -241,15 +253,27 @@ impl KeyUpkeep {
             .collect();
         let wait = used_code::ms_until_opening_the_store(context);
         self.used_code_due_at = wait.map(|it| now_ms + it);
+        let spread = |audience| {
+            let principals = sync_state.rosters.recipients(audience, Rosters::NOW).len() as u64;
+            let longest = LONGEST_SPREAD_MS.min(principals * SPREAD_MS_A_PRINCIPAL);
+            now_ms + context.random().below(longest)
+        };
+        let earlier = std::mem::take(&mut self.show_at);
+        for audience in circles_with_keys_to_show(sync_state, audiences, me) {
+            let due = earlier
+                .get(&audience)
+                .copied()
+                .unwrap_or_else(|| spread(audience));
+            self.show_at.insert(audience, due);
+            let void = Vec::new();
+            list.push((due, Intent::Open { audience, void }));
+        }
         let earlier = std::mem::take(&mut self.answer_at);
         for ((audience, epoch), devices) in answerable_asks(sync_state, audiences) {
-            let due = earlier.get(&(audience, epoch)).copied().unwrap_or_else(|| {
-                let principals = sync_state.rosters.recipients(audience, Rosters::NOW).len() as u64;
-                now_ms
-                    + context
-                        .random()
-                        .below(LONGEST_SPREAD_MS.min(principals * SPREAD_MS_A_PRINCIPAL))
-            });
+            let due = earlier
+                .get(&(audience, epoch))
+                .copied()
+                .unwrap_or_else(|| spread(audience));
             self.answer_at.insert((audience, epoch), due);
             list.push((
                 due,
@@ -362,6 +386,31 @@ fn openings_after_a_restart(
         audience,
         void: Vec::new(),
     })
+}
+
+/// The circles in which someone who has gone is keeping a key that this device has. An opening lets her erase it.
+fn circles_with_keys_to_show(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+    me: DeviceId,
+) -> Vec<Audience> {
+    let (rosters, keyring) = (&sync_state.rosters, &sync_state.keyring);
+    // An opening would outdate her pass, and would confirm an heir whose place she may be about to take.
+    let awaits_a_newcomer = |roster: &circlestore_protocol::CircleRoster| {
+        let waiting = roster.waiting(rosters.store());
+        (waiting.iter()).any(|(.., why)| *why != circlestore_protocol::Waiting::KeysChanged)
+    };
+    let is_due = |audience: &Audience| {
+        let roster = audience.circle().and_then(|it| rosters.circle(it));
+        let mut awaited = roster
+            .into_iter()
+            .flat_map(|it| it.keys_to_show(rosters.store()));
+        rosters.may_fetch(me, *audience)
+            && !rosters.is_on_hold(me, *audience, Rosters::NOW)
+            && awaited.any(|epoch| keyring.get(*audience, epoch).is_some())
+            && !roster.is_some_and(awaits_a_newcomer)
+    };
+    audiences.iter().copied().filter(is_due).collect()
 }
 
 fn answerable_asks(

@@ -316,7 +316,7 @@ impl Pipeline {
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - FLIGHTS_AFTER_A_FAILED_GUARD;
             }
             Refusal::Denied(Denial::Rejected(
-                why @ (Rejection::NeedsConsent | Rejection::WouldDestroy),
+                why @ (Rejection::NeedsConsent | Rejection::WouldDestroy | Rejection::Superseded),
             )) => {
                 self.objections.insert(id, why);
             }

@@ -149,6 +149,8 @@ impl Sender {
             .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
         let stands = |why: &Rejection| match why {
             Rejection::NeedsConsent => !is_seconded(context, motion.as_ref()),
+            // Someone who has left is sent none of what has happened in the circle since.
+            Rejection::Superseded => matches!(intent, Intent::Reinstate { .. }),
             _ => matches!(
                 intent,
                 Intent::RevokeLineage { .. } | Intent::Remove { destroy: false, .. }
@@ -158,7 +160,7 @@ impl Sender {
             let (state, me) = (context.sync_state, context.identity.id());
             if let Some(motion) = motion.filter(|it| state.rosters.can_suspend(me, it)) {
                 return self.send_change(context, basis, id, &Intent::Propose(motion));
-            } else if why == Rejection::WouldDestroy || state.is_bound_to_consent(me) {
+            } else if why != Rejection::NeedsConsent || state.is_bound_to_consent(me) {
                 return Err(Denial::from(why).into());
             }
         }

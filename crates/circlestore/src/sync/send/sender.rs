@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use circlestore_protocol::{
     Audience, CircleId, Position, SnapshotTerms, Stamp, UploadId, WriteId,
+    message::DueChange,
     message::{CircleHistory, EntryReceipt, Refusal},
 };
 
@@ -192,6 +193,10 @@ impl Sender {
     }
 
     /// The relay has asked for these snapshots.
+    pub fn log_due_changes(&mut self, due: Vec<DueChange>) {
+        self.key_upkeep.log_due_changes(due);
+    }
+
     pub fn sign_snapshots(&mut self, due: Vec<(Audience, SnapshotTerms)>) {
         self.key_upkeep.sign_snapshots(due);
     }

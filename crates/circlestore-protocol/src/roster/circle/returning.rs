@@ -1,0 +1,116 @@
+//! Taking a removal back.
+//!
+//! That is possible until a remaining member opens an epoch. Nothing can have been written to the circle until then,
+//! so those who return read only what they could before. They bring the circle's keys themselves.
+
+use super::{CircleRoster, Membership};
+use crate::{Denial, DeviceId, Period, Position, Rejection, Role, Rosters, StoreRoster, UserId};
+
+/// A removal that can still be taken back.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OpenRemoval {
+    /// Where it is in the log.
+    pub position: Position,
+    /// The user who made it.
+    pub author: UserId,
+    /// Those who would return.
+    pub users: Vec<UserId>,
+}
+
+impl CircleRoster {
+    /// The removals that a user could take back now.
+    pub fn removals_open_to(&self, store: &StoreRoster, user: UserId) -> Vec<OpenRemoval> {
+        let ends = (self.members.iter()).filter_map(|(_, it)| it.periods.last()?.until);
+        let ends = std::collections::BTreeSet::from_iter(ends).into_iter();
+        (ends.filter_map(|at| self.decide_return(store, user, at, Rosters::NOW).ok())).collect()
+    }
+
+    /// A leave is taken back by its user, and an admin's removal of others by an admin.
+    pub(super) fn decide_return(
+        &self,
+        store: &StoreRoster,
+        actor: UserId,
+        removal: Position,
+        position: Position,
+    ) -> Result<OpenRemoval, Denial> {
+        let newest = self.record.epochs.iter().next_back();
+        if !store.rules_at(removal).departures_await_shown_keys
+            || newest.is_none_or(|it| it.span.from > removal)
+        {
+            return Err(Rejection::Superseded.into());
+        }
+        let returning = self.returning(store, removal, position);
+        let remover = (returning.first())
+            .and_then(|it| self.remover_of(*it, removal))
+            .and_then(|it| Some(store.principal(it)?.user))
+            .ok_or(Rejection::Superseded)?;
+        let may = match self
+            .periods(remover)
+            .iter()
+            .any(|it| it.until == Some(removal))
+        {
+            true => actor == remover,
+            false => store.is_admin_at(remover, removal) && store.is_admin_at(actor, position),
+        };
+        crate::denial::require(may, Rejection::NotPermitted).map(|()| OpenRemoval {
+            position: removal,
+            author: remover,
+            users: returning,
+        })
+    }
+
+    /// The device that removed a user at a position.
+    pub(in crate::roster) fn remover_of(
+        &self,
+        user: UserId,
+        removal: Position,
+    ) -> Option<DeviceId> {
+        let mut removals = self.removals(user).iter();
+        removals.find(|(_, at)| *at == removal).map(|(it, _)| *it)
+    }
+
+    /// The members whom a removal took out, who still have the keys with which they had their places, and whom nobody
+    /// has removed again.
+    fn returning(&self, store: &StoreRoster, removal: Position, position: Position) -> Vec<UserId> {
+        let before = Position(removal.0.saturating_sub(1));
+        let may_return = |user: UserId, membership: &Membership| {
+            let last = membership.periods.last();
+            let Some(last) = last.filter(|it| it.until == Some(removal)) else {
+                return false;
+            };
+            let span = store
+                .user(user)
+                .and_then(|it| it.cut_to_span(Period::starting(last.from)));
+            // A device that has come by a paper key needs the word of the members who stayed.
+            let needs_confirming = || {
+                store.confirmed_at(user, position) > Some(last.from)
+                    && self
+                        .members(store, position)
+                        .any(|it| store.custodian() != Some(it))
+            };
+            self.has_member(store, user, before)
+                && store.has_user(user, position)
+                && span.is_some_and(|it| it.holds(position))
+                && membership.removals.iter().all(|(_, at)| *at <= removal)
+                && !needs_confirming()
+        };
+        let members = self.members.iter();
+        (members.filter_map(|(user, it)| may_return(*user, it).then_some(*user))).collect()
+    }
+
+    /// Gives them their places again, in the roles that they had, and returns them.
+    pub(super) fn enact_return(
+        &mut self,
+        store: &StoreRoster,
+        author: DeviceId,
+        removal: Position,
+        position: Position,
+    ) -> Vec<UserId> {
+        let returning = self.returning(store, removal, position);
+        for &user in &returning {
+            let role: Role = self.members[&user].role(false, Position(removal.0 - 1));
+            self.admit(user, role, author, position);
+        }
+        returning
+    }
+}

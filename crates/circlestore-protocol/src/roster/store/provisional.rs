@@ -1,0 +1,194 @@
+//! A **provisional** revocation is one that can still be taken back.
+//!
+//! It ends its users and devices at once, like any other. But its author does not have all their circles' keys, and
+//! the members who do may have lost their phones. So the devices erase only their rows, and keep their keys until
+//! [those members have shown theirs](crate::roster::shown_keys). A later entry **settles** the revocation.
+//!
+//! Reinstating turns it into a suspension that has ended. Each question about a position in between must keep its
+//! answer, because a circle's changes of that time may be decided long afterwards.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::StoreRoster;
+use crate::{Denial, DeviceId, Period, Position, Rejection, Rosters, UserId, denial::require};
+
+/// A revocation that has been neither settled nor taken back.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Provisional {
+    /// The user who made it.
+    pub author: UserId,
+    /// Whether a second admin consented to it. Taking it back then takes two as well.
+    pub had_consent: bool,
+    /// The devices and paper keys that it ended.
+    pub ended: Vec<DeviceId>,
+}
+
+/// The provisional revocations, and what remains of those that were taken back.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(in crate::roster) struct Provisionals {
+    open: BTreeMap<Position, Provisional>,
+    /// The periods in which each reinstated user had been out of the store.
+    absences: BTreeMap<UserId, Vec<Period>>,
+}
+
+impl StoreRoster {
+    /// The revocations that can still be taken back, oldest first.
+    pub fn provisional_revocations(&self) -> impl Iterator<Item = (Position, &Provisional)> {
+        self.provisionals.open.iter().map(|(at, it)| (*at, it))
+    }
+
+    /// The revocation at a position, if it can still be taken back.
+    pub fn provisional_at(&self, position: Position) -> Option<&Provisional> {
+        self.provisionals.open.get(&position)
+    }
+
+    /// Where a device or a paper key was revoked, if that can still be taken back.
+    pub fn provisionally_revoked_at(&self, id: DeviceId) -> Option<Position> {
+        let principal = self.principal(id).filter(|it| it.is_lasting())?;
+        (principal.span.until).filter(|at| self.provisional_at(*at).is_some())
+    }
+
+    /// The devices and paper keys that taking a revocation back would restore. Those of a user who has since used a
+    /// replacement code stay out.
+    pub fn reinstated_by(&self, revocation: Position) -> Vec<DeviceId> {
+        let is_of_her_present_span = |id: &DeviceId| {
+            self.principal(*id).is_some_and(|it| {
+                let span = self.user(it.user).map(|user| user.span);
+                it.span.until == Some(revocation)
+                    && span.is_some_and(|span| span.from <= it.span.from)
+            })
+        };
+        let ended = self.provisional_at(revocation).map(|it| &it.ended[..]);
+        let ended = ended.unwrap_or_default().iter().copied();
+        ended.filter(is_of_her_present_span).collect()
+    }
+
+    /// Whether a user may take a revocation back, with a second admin's consent if it had that.
+    pub fn may_reinstate(&self, user: UserId, revocation: Position) -> Result<(), Rejection> {
+        let restored = self.reinstated_by(revocation);
+        let open = (self.provisional_at(revocation))
+            .filter(|_| !restored.is_empty())
+            .ok_or(Rejection::Superseded)?;
+        let is_hers = |id: &DeviceId| self.principal(*id).is_some_and(|it| it.user == user);
+        match self.is_admin(user) || open.author == user && restored.iter().all(is_hers) {
+            true => Ok(()),
+            false => Err(Rejection::NotPermitted),
+        }
+    }
+
+    /// The span in which a user was in the store at a position.
+    pub(in crate::roster) fn span_of(&self, user: UserId, position: Position) -> Option<Period> {
+        let span = self.user(user)?.span_at(position)?;
+        (!self.was_absent(user, position)).then_some(span)
+    }
+
+    /// Whether a revocation that has since been taken back kept a user out of the store at a position.
+    pub(in crate::roster) fn was_absent(&self, user: UserId, position: Position) -> bool {
+        (self.provisionals.absences.get(&user))
+            .is_some_and(|periods| periods.iter().any(|it| it.holds(position)))
+    }
+
+    pub(super) fn decide_settling(&self, revocation: Position) -> Result<(), Denial> {
+        require(self.provisional_at(revocation).is_some(), Denial::Unchanged)
+    }
+
+    /// What a revocation would be kept as. It is asked before that is enacted.
+    pub(in crate::roster) fn as_provisional(
+        &self,
+        author: DeviceId,
+        revocation: &crate::StoreChange,
+    ) -> Option<Provisional> {
+        let author = self.acting_user(author, Rosters::NOW).ok()?;
+        let mut ended = Vec::from_iter(self.revoked_by(revocation));
+        ended.retain(|it| self.is_live_and_lasting(*it));
+        (!ended.is_empty()).then(|| Provisional {
+            author,
+            had_consent: self.has_consent(author, revocation),
+            ended,
+        })
+    }
+
+    pub(in crate::roster) fn keep_provisional(&mut self, position: Position, it: Provisional) {
+        self.provisionals.open.insert(position, it);
+    }
+
+    pub(super) fn settle(&mut self, revocation: Position) {
+        self.provisionals.open.remove(&revocation);
+        let reinstating = crate::Motion::Reinstate(revocation);
+        self.consent.end_proposals(|it| it.motion == reinstating);
+    }
+
+    /// An admin or a keeper who was out of the store must be appointed again, so that the line of signers shows it.
+    pub(super) fn reinstate(&mut self, revocation: Position, position: Position) {
+        let restored = self.reinstated_by(revocation);
+        for (user, absence) in self.reopen_spans(&restored, position) {
+            let absences = self.provisionals.absences.entry(user).or_default();
+            absences.push(absence);
+            self.user_mut(user).regain_rights(absence.from, position);
+        }
+        self.settle(revocation);
+        for &id in &restored {
+            self.live += 1;
+            if self.principal(id).is_some_and(|it| !it.is_device()) {
+                self.unused.insert(id);
+            }
+            self.lift_hold(id, position);
+        }
+        // They lack the keys that were made meanwhile, and a paper key cannot ask. The next ones lead back to those.
+        self.close_epochs_of_owners(restored, position);
+    }
+
+    /// Makes these count as suspended from their revocation until `position`. Returns the users who were out meanwhile.
+    fn reopen_spans(&mut self, restored: &[DeviceId], position: Position) -> Vec<(UserId, Period)> {
+        let until = Some(position);
+        let mut owners = BTreeSet::new();
+        for &id in restored {
+            if let Some(principal) = self.principals.get_mut(id)
+                && let Some(from) = principal.span.until.take()
+            {
+                owners.insert(principal.user);
+                self.consent.suspend_for(id, Period { from, until });
+            }
+        }
+        let absence = |user| {
+            let from = self.user_mut(user).span.until.take()?;
+            Some((user, Period { from, until }))
+        };
+        owners.into_iter().filter_map(absence).collect()
+    }
+
+    /// This roster with the spans reopened that `later` shows to have been reinstated after `known`, if any are.
+    pub(super) fn with_reinstatements_of(&self, later: &Self, known: Position) -> Option<Self> {
+        let mut reopened: Option<Self> = None;
+        for (revocation, _) in self.provisional_revocations() {
+            for id in self.reinstated_by(revocation) {
+                let end = (later.consent.suspensions.of(id).iter())
+                    .find_map(|it| it.until.filter(|_| it.from == revocation));
+                if let Some(end) = end.filter(|it| *it > known) {
+                    (reopened.get_or_insert_with(|| self.clone())).reopen_spans(&[id], end);
+                }
+            }
+        }
+        reopened
+    }
+}
+
+impl Provisionals {
+    /// Whether changes after the position `known` can have made these of `earlier`. A snapshot must not make a
+    /// settled revocation provisional again.
+    pub(super) fn continue_from(&self, earlier: &Self, known: Position) -> bool {
+        let was_open =
+            |(at, it): (&Position, &Provisional)| *at > known || earlier.open.get(at) == Some(it);
+        let continues = |user: &UserId| {
+            let [now, was] =
+                [self, earlier].map(|it| it.absences.get(user).map_or(&[][..], |it| it));
+            now.strip_prefix(was).is_some_and(|new| {
+                (new.iter()).all(|it| it.from > known || earlier.open.contains_key(&it.from))
+            })
+        };
+        self.open.iter().all(was_open)
+            && (self.absences.keys().chain(earlier.absences.keys())).all(continues)
+    }
+}
