@@ -17,7 +17,7 @@ Each option was judged by one question: is there an honest history and a thief's
 | One admin keeps at most one other suspended. | Built. It settles every store with three admins. |
 | A paper key is exempt if its admin had it before she needed consent. | Built. A thief cannot move that position without consent. The key that `init` asks the founder to print is such a key. |
 
-With two admins and only later keys, "Ada printed a key, and a thief suspended her" and "a thief printed a key on Ada's phone, and Ben suspended it" are one log. Whoever is first wins.
+With two admins and only later keys, "Ada printed a key, and a thief suspended her" and "a thief printed a key on Ada's phone, and Ben suspended it" are one log. Whoever is first wins, until a key has become [senior](senior-keys.md).
 
 ## A lost second admin
 

@@ -122,8 +122,18 @@ pub fn init(
     if let Some(draft) = unqueued {
         membership::save_printed_code(&device, draft)?;
     }
-    output.hint("If you lose this device, the store has no admin. Print a way back in now: circlestore paper-key");
-    Ok(())
+    // A script's output may be kept in a log, where a key would be worse than none.
+    if output.json || !console::Term::stdout().is_term() {
+        output.hint("If you lose this device, the store has no admin. Print a way back in now: circlestore paper-key");
+        return Ok(());
+    }
+    let paper = device.draft_paper_key()?;
+    output.text(format_args!(
+        "\nThis is your paper key. If this device is lost or stolen, it is your only way to keep the store. Print it, \
+         lock it away and keep no other copy:\n{}",
+        paper.code()
+    ))?;
+    membership::save_printed_code(&device, paper).map(drop)
 }
 
 pub fn join(

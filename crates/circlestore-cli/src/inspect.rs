@@ -156,6 +156,7 @@ fn change_name(change: &Change) -> &'static str {
             "reinstate"
         }
         Change::Store(StoreChange::Settle(_)) => "settle",
+        Change::Store(StoreChange::Age(_)) => "age",
         Change::Store(StoreChange::Confirm(_)) | Change::Circle(CircleChange::Confirm { .. }) => {
             "confirm"
         }

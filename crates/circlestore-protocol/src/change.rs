@@ -233,6 +233,7 @@ impl Motion {
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -445,6 +446,9 @@ pub enum StoreChange {
     Reinstate(Position),
     /// Makes that revocation final. Relays log it only once no circle needs its devices' keys.
     Settle(Position),
+    /// Says that everything up to this position is a retention old, which makes admins' paper keys senior. Only a
+    /// relay checks that.
+    Age(Position),
 }
 
 /// A change to a circle's members.
@@ -584,6 +588,7 @@ impl Change {
             | StoreChange::Anchor(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -617,6 +622,7 @@ impl Change {
             | StoreChange::Anchor(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => None,
         }
     }
@@ -679,6 +685,7 @@ impl Change {
                 | StoreChange::Anchor(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Restart(_),
             )
             | Self::Circle(

@@ -176,6 +176,7 @@ pub enum Intent {
         change: Position,
     },
     Settle(Position),
+    Age(Position),
 }
 
 impl Intent {
@@ -743,6 +744,7 @@ impl Composer<'_> {
                 Audience::Circle(_) => (audience, Change::Circle(CircleChange::Reinstate(change))),
             },
             Intent::Settle(revocation) => (store, Change::Store(StoreChange::Settle(revocation))),
+            Intent::Age(through) => (store, Change::Store(StoreChange::Age(through))),
             Intent::Retract(proposal) => {
                 self.require_open(proposal)?;
                 (store, Change::Store(StoreChange::Retract(proposal)))

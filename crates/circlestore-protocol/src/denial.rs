@@ -49,7 +49,8 @@ pub enum Rejection {
         "this store requires a second admin's consent for that; a revocation, an appointment or a change to this \
          setting now waits for her in circlestore_proposals (`circlestore consent list`). No code can wait: invite a \
          plain user and then appoint her, and revoke a user's devices before replacing them. Nor can a migration or a \
-         removal that erases data: two admins first turn consent off (`circlestore consent off`)"
+         removal that erases data: two admins first turn consent off (`circlestore consent off`). Ending an admin's senior \
+         paper key, or standing her down while she has one, takes effect once its proposal is a retention old"
     )]
     NeedsConsent,
     /// The circle is closed.

@@ -509,6 +509,7 @@ impl VerifiedEntry {
             | StoreChange::Anchor(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => return false,
         };
         self.voucher.as_deref() == Some(code) || code.signed(message, *proof)

@@ -590,12 +590,15 @@ pub enum ToDevice {
 pub enum DueChange {
     /// [`crate::StoreChange::Settle`].
     Settle(Position),
+    /// [`crate::StoreChange::Age`].
+    Age(Position),
 }
 
 impl From<DueChange> for crate::Intent {
     fn from(due: DueChange) -> Self {
         match due {
             DueChange::Settle(revocation) => Self::Settle(revocation),
+            DueChange::Age(through) => Self::Age(through),
         }
     }
 }

@@ -131,6 +131,8 @@ rules! {
     holds_outlast_suspensions_and_snapshots: EIGHT,
     /// A removal or a revocation can be taken back until the members who remain have shown that they have the keys.
     departures_await_shown_keys: NINE,
+    /// An admin's senior paper key outranks every phone.
+    paper_keys_outrank_phones: NINE,
 
     // Migrations and late writes.
     /// A late part can name changes that a migration's copy lacks, and readers keep those as conflicts too.

@@ -303,6 +303,10 @@ impl World {
     fn epochs_held(&mut self, audience: Audience) -> Checked<BTreeSet<Epoch>> {
         let mut held = BTreeSet::new();
         for phone in self.present() {
+            // Someone who has left may still have keys, and can answer no request.
+            if !(self.checker.members).reads(self.phones[phone].device().id(), audience) {
+                continue;
+            }
             let keys = self.phones[phone].keys_on_disk()?.into_iter();
             held.extend(
                 keys.filter(|(of, ..)| *of == audience)

@@ -158,6 +158,7 @@ impl Change {
                 StoreChange::Found { .. }
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Restart(_)
                 | StoreChange::Confirm(_)
                 | StoreChange::Retract(_)

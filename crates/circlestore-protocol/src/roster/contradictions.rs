@@ -24,7 +24,7 @@ impl Rosters {
             };
             // It may have been logged as a suspension of the rest.
             let may_be_spared = |id: DeviceId| {
-                users.len() + devices.len() > 1 && store.was_senior_paper_key(id, since)
+                users.len() + devices.len() > 1 && store.was_early_paper_key(id, since)
             };
             let users = users.iter().filter_map(|it| store.user(*it));
             let users = users.filter(|it| it.principals.iter().all(was_acting));

@@ -83,8 +83,8 @@ impl Rosters {
                 Necessity::Reopening
             }
             Change::Store(StoreChange::Anchor(_)) | Change::Recovery(_) => Necessity::Reopening,
-            // There is one for each revocation, and only when a relay asks.
-            Change::Store(StoreChange::Settle(_)) => Necessity::Essential,
+            // A relay logs these only when they are due.
+            Change::Store(StoreChange::Settle(_) | StoreChange::Age(_)) => Necessity::Essential,
             Change::Key(KeyChange::AskKey(_)) => Necessity::Ask,
             Change::Key(KeyChange::Rewrap(..)) => Necessity::Answer,
             Change::Store(StoreChange::Invite { .. } | StoreChange::Copy { .. })
@@ -224,6 +224,7 @@ impl Rosters {
                 | StoreChange::Retract(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => 0,
@@ -285,6 +286,7 @@ impl Rosters {
                 | StoreChange::Retract(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             ) => Vec::new(),

@@ -161,6 +161,7 @@ impl StoreRoster {
             if has_only_paper
                 && self.has_confirmed_admin_beside(user)
                 && !has_put_it_away
+                && !self.has_a_ranked_way_in(user)
                 && !self.is_on_hold(user, position)
             {
                 self.record.holds.push(user, Period::starting(position));

@@ -87,6 +87,7 @@ impl Change {
                 | StoreChange::Retract(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Restart(_)
                 | StoreChange::Anchor(_) => false,
             },

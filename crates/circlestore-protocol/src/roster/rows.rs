@@ -62,6 +62,7 @@ enum Key {
     Suspensions,
     InviteMarks(UserId),
     Provisionals,
+    Seniority,
 }
 
 impl Key {
@@ -116,6 +117,9 @@ impl Rosters {
             Key::Provisionals => Some(&store.provisionals)
                 .filter(|it| **it != Default::default())
                 .map(encode),
+            Key::Seniority => Some(&store.seniority)
+                .filter(|it| **it != Default::default())
+                .map(encode),
             Key::Member(circle, user) => self.circle(circle)?.members.get(&user).map(encode),
             Key::Epoch(audience, epoch) => self
                 .epochs(audience)?
@@ -158,6 +162,7 @@ impl Rosters {
         keys.extend((store.consent != Consent::default()).then_some(Key::Consent));
         keys.extend((!store.consent.suspensions.is_empty()).then_some(Key::Suspensions));
         keys.extend((store.provisionals != Default::default()).then_some(Key::Provisionals));
+        keys.extend((store.seniority != Default::default()).then_some(Key::Seniority));
         keys.into_iter().map(RowKey).collect()
     }
 
@@ -253,6 +258,14 @@ impl Rosters {
             Change::Store(StoreChange::Reinstate(_) | StoreChange::Settle(_)) => {
                 keys.push(Key::Provisionals)
             }
+            Change::Store(
+                StoreChange::Age(_)
+                | StoreChange::Join { .. }
+                | StoreChange::Invite {
+                    invitee: crate::Invitee::PaperKey,
+                    ..
+                },
+            ) => keys.push(Key::Seniority),
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
             Change::Store(StoreChange::Grant { user, .. }) => keys.push(Key::InviteMarks(*user)),
             Change::Store(StoreChange::Revoke { users, .. }) => {
@@ -262,7 +275,6 @@ impl Rosters {
             Change::Store(
                 StoreChange::Found { .. }
                 | StoreChange::Invite { .. }
-                | StoreChange::Join { .. }
                 | StoreChange::Copy { .. }
                 | StoreChange::Set(_)
                 | StoreChange::Propose(_)
@@ -389,6 +401,7 @@ impl RosterLoader {
             Key::Suspensions => store.consent.suspensions = decode(value)?,
             Key::InviteMarks(user) => drop(store.invite_marks.insert(user, decode(value)?)),
             Key::Provisionals => store.provisionals = decode(value)?,
+            Key::Seniority => store.seniority = decode(value)?,
             Key::Member(id, user) => {
                 let circle = Arc::make_mut(circles.get_mut(&id).ok_or(Undecodable::Misplaced)?);
                 *circle.members.get_or_default(user) = decode(value)?;

@@ -25,17 +25,17 @@ impl Rosters {
         let admin = store.acting_user(author, Self::NOW).ok()?;
         let lacks_consent = store.binds_to_consent(admin)
             && !self.store.has_consent(admin, revocation)
-            && (store.needs_consent(admin, revocation)
+            && (store.needs_consent(author, revocation)
                 || self.takes_a_circle((author, admin), revocation));
-        let is_due =
-            lacks_consent || !may_destroy && self.does_unasked_harm((author, admin), revocation);
+        let is_due = lacks_consent
+            || store.is_outranked(author, revocation)
+            || !may_destroy && self.does_unasked_harm((author, admin), revocation);
         is_due.then_some(motion)
     }
 
     /// Whether a device would suspend anything by proposing a motion.
     pub fn can_suspend(&self, author: DeviceId, motion: &Motion) -> bool {
-        (self.store.acting_user(author, Self::NOW))
-            .is_ok_and(|it| !self.store.would_suspend(it, motion).is_empty())
+        !self.store.would_suspend(author, motion).is_empty()
     }
 
     /// Whether a removal or a revocation would take a circle, although it says that it must not.

@@ -210,6 +210,7 @@ impl Rosters {
                 | StoreChange::Retract(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )

@@ -83,6 +83,7 @@ fn holds_up_the_store(entry: &Entry, user: UserId, rosters: &Rosters) -> bool {
             | StoreChange::Retract(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         ) => false,

@@ -50,6 +50,7 @@ impl Removals {
                 | StoreChange::Retract(_)
                 | StoreChange::Reinstate(_)
                 | StoreChange::Settle(_)
+                | StoreChange::Age(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Restart(_),
             )

@@ -463,7 +463,7 @@ impl Feed {
         if self.stream == Stream::Heartbeats || now < self.next_request_for_snapshots {
             return Ok(());
         }
-        if let Some(due) = super::due_changes::changes_due(&self.log, self.reader) {
+        if let Some(due) = super::due_changes::changes_due(&self.log, self.reader, false) {
             (outlet.send_data(encode(&due).into(), DataKind::Urgent)).await?;
         }
         let Some(request) = snapshots_due(&self.log, self.reader) else {

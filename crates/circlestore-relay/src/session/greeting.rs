@@ -121,7 +121,7 @@ pub(super) async fn greet(
         log.id(),
         log.rates().of((!is_revoked).then_some(reader.user)),
     );
-    if is_device && !kept.is_empty() {
+    if let Some(kept) = kept.filter(|_| is_device) {
         outlet.send(&ToDevice::KeepKeys(kept)).await?;
     }
     if is_revoked {
@@ -178,7 +178,7 @@ pub(super) async fn greet(
     if let Some(url) = log.context().chunk_cache_url().get().filter(|_| is_device) {
         outlet.send(&ToDevice::ChunkCache(url.clone())).await?;
     }
-    if let Some(due) = due_changes::changes_due(log, reader).filter(|_| !hello.rosters_only) {
+    if let Some(due) = due_changes::changes_due(log, reader, true).filter(|_| !hello.rosters_only) {
         outlet.send(&due).await?;
     }
     if let Some(offer) = offer {
@@ -236,7 +236,8 @@ struct Identified {
     /// As far as it may read.
     head: Position,
     /// The audiences whose keys it must keep, as of `head`. A later look could miss a reinstatement in between.
-    kept: Vec<Audience>,
+    /// A revoked device is told even if there are none, since it would otherwise take itself for reinstated.
+    kept: Option<Vec<Audience>>,
 }
 
 fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
@@ -253,7 +254,7 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
             is_device: true,
             is_revoked: true,
             head: view.state.rosters().horizon(Audience::Store),
-            kept: Vec::new(),
+            kept: Some(Vec::new()),
         });
     }
     let principal = roster
@@ -271,13 +272,14 @@ fn identify(log: &StoreLog, hello: &Hello) -> Result<Identified, CloseReason> {
         user: principal.user,
         format: hello.versions.store,
     };
+    let kept = (view.state.rosters()).keys_to_keep(id, view.trim_points.calendar.old);
     let head = end.unwrap_or(view.state.tip().position);
     Ok(Identified {
         reader,
         is_device: principal.is_device(),
         is_revoked: end.is_some(),
         head,
-        kept: (view.state.rosters()).keys_to_keep(id, view.trim_points.calendar.old),
+        kept: (!kept.is_empty() || principal.span.until.is_some()).then_some(kept),
     })
 }
 

@@ -256,6 +256,17 @@ impl Calendar {
         }
     }
 
+    /// As `old`, but it errs the other way: the calendar learns of a position, and of its age, up to a round late.
+    pub fn nearly_old(&self, limits: &crate::Limits) -> Position {
+        let is_nearly_old = |since| self.age - since + 2 * limits.trim_round() >= limits.retention;
+        let latest = self
+            .young
+            .iter()
+            .take_while(|(_, since)| is_nearly_old(*since))
+            .last();
+        latest.map_or(self.old, |(position, _)| *position)
+    }
+
     /// Whether time alone changes nothing.
     pub fn is_idle(&self) -> bool {
         self.young.is_empty()

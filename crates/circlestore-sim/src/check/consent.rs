@@ -36,15 +36,41 @@ pub struct ModelConsent {
 
 impl ModelConsent {
     /// Whether a change needs no consent, or has it.
-    pub fn allows(&self, members: &Members, author: UserId, change: &StoreChange) -> bool {
-        !self.is_needed(members, author, change) || self.proposer(author, change).is_some()
+    pub fn allows(&self, members: &Members, device: DeviceId, change: &StoreChange) -> bool {
+        !self.is_needed(members, device, change)
+            || self.proposer(members.devices[&device], change).is_some()
     }
 
-    fn is_needed(&self, members: &Members, author: UserId, change: &StoreChange) -> bool {
+    /// The open proposals of a change.
+    pub fn proposals_of(&self, change: &StoreChange) -> impl Iterator<Item = &ModelProposal> {
+        self.proposals
+            .iter()
+            .filter(move |it| is_same(&it.motion, change))
+    }
+
+    fn is_needed(&self, members: &Members, device: DeviceId, change: &StoreChange) -> bool {
+        let author = members.devices[&device];
         let Some(above) = self.above.filter(|_| members.admins.len() > 1) else {
             return false;
         };
         let losers = members.others_losing_devices(author, change);
+        let is_new = |it: &UserId| members.admins.contains(it) && !members.is_established(*it);
+        let is_against_new_admins = match change {
+            StoreChange::Grant {
+                user,
+                right: Right::Admin,
+                granted: false,
+            } => is_new(user),
+            StoreChange::Revoke { .. } => {
+                losers.iter().all(is_new)
+                    || members.admins.iter().all(|it| *it == author || is_new(it))
+                        && losers.iter().all(|it| members.custodian != Some(*it))
+            }
+            _ => false,
+        };
+        if is_against_new_admins && members.has_rank(device) {
+            return false;
+        }
         let spent = self.spent.get(&author).unwrap_or(&0);
         losers
             .iter()
@@ -107,10 +133,13 @@ impl ModelConsent {
     pub fn propose(&mut self, members: &Members, position: u64, device: DeviceId, motion: &Motion) {
         let (user, mut suspended) = (members.devices[&device], BTreeSet::new());
         if let Motion::Revoke { users, devices } = motion
-            && !self.is_needed(members, user, &motion.change())
+            && !self.is_needed(members, device, &motion.change())
         {
             suspended = members.ended_by(users, devices);
-            if self.above.is_some() {
+            suspended.retain(|it| !members.outranks(*it, device));
+            if !members.lasting().any(|(id, _)| suspended.contains(&id)) {
+                suspended.clear();
+            } else if self.above.is_some() {
                 *self.spent.entry(user).or_default() +=
                     members.others_losing_devices(user, &motion.change()).len();
             }

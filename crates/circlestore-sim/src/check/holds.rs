@@ -63,7 +63,11 @@ impl ModelHolds {
                 for user in users {
                     let can_confirm = |it: &UserId| *it != user && !self.has(Audience::Store, *it);
                     let is_custodians_own = Some(user) == author && author == members.custodian;
-                    if members.admins.iter().any(can_confirm) && !is_custodians_own {
+                    if members.admins.iter().any(can_confirm)
+                        && !is_custodians_own
+                        && (self.has(Audience::Store, user)
+                            || !members.has_something_with_a_rank(user))
+                    {
                         self.waiting
                             .entry((Audience::Store, user))
                             .or_insert(position);

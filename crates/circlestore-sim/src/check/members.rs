@@ -11,7 +11,7 @@ use circlestore_protocol::{
     Role, RosterChange, Setting, StoreChange, UserId,
 };
 
-use super::{consent::ModelConsent, holds::ModelHolds};
+use super::{consent::ModelConsent, holds::ModelHolds, ranks::ModelRanks};
 use crate::violation::{Checked, ensure, violation};
 
 /// The end of a membership period that has none yet.
@@ -42,6 +42,7 @@ pub struct Members {
     has_ever_limited_creators: bool,
     pub consent: ModelConsent,
     pub holds: ModelHolds,
+    pub ranks: ModelRanks,
     /// Where each user last used a replacement code.
     pub keys_changed: BTreeMap<UserId, u64>,
     /// Whom a circle has let in and not removed, but who is no member, and whether she would manage
@@ -101,6 +102,12 @@ impl Members {
             Outcome,
             "the change at {position} is beyond its author's rights"
         );
+        if let Some(format) = roster.change.new_format() {
+            self.ranks.apply = format >= circlestore_protocol::StoreFormat::NINE;
+        }
+        if self.lasting().any(|(id, _)| self.has_rank(id)) {
+            self.ranks.last_held = position;
+        }
         if let Some(circle) = roster.audience.circle() {
             self.heirs.remove(&circle);
         }
@@ -230,6 +237,12 @@ impl Members {
         }
     }
 
+    /// Where a user became an admin, if she is one.
+    pub(super) fn admin_since(&self, user: UserId) -> Option<u64> {
+        let period = self.admin_periods.get(&user)?.last()?;
+        (period.end == STILL && self.admins.contains(&user)).then_some(period.start)
+    }
+
     fn update_admin_periods(&mut self, position: u64) {
         let mut new = self.admins.clone();
         for (user, periods) in &mut self.admin_periods {
@@ -279,7 +292,9 @@ impl Members {
             (Change::Snapshot(_), None) => self.admins.contains(&user),
             (Change::Snapshot(_), Some(circle)) => self.manages(author, circle),
             (Change::Store(change), _) => {
-                self.allows_in_store(user, change) && self.consent.allows(self, user, change)
+                self.allows_in_store(user, change)
+                    && self.consent.allows(self, author, change)
+                    && !self.is_outranked(author, change)
             }
             (Change::Circle(change), Some(circle)) => self.allows_in_circle(author, circle, change),
             (Change::Circle(_), None) => false,
@@ -322,7 +337,7 @@ impl Members {
             }),
             // What it says is checked against the oracle's schema.
             StoreChange::Anchor(_) => true,
-            StoreChange::Settle(_) => true,
+            StoreChange::Settle(_) | StoreChange::Age(_) => true,
             StoreChange::Retract(position) => self.consent.proposals.iter().any(|it| {
                 it.position == position.0
                     && match it.suspended.is_empty() {
@@ -369,12 +384,16 @@ impl Members {
 
     fn change_store(&mut self, position: u64, author: DeviceId, change: &StoreChange) -> Checked {
         let line = self.consent.line_of(change);
+        self.follow_ranks(position, author, change);
         if let Some(&user) = self.devices.get(&author) {
             let losers = self.others_losing_devices(user, change).len();
             self.consent.note(user, change, losers);
         }
         match change {
-            StoreChange::Restart(_) | StoreChange::Reinstate(_) | StoreChange::Settle(_) => {}
+            StoreChange::Restart(_)
+            | StoreChange::Reinstate(_)
+            | StoreChange::Settle(_)
+            | StoreChange::Age(_) => {}
             StoreChange::Found { start, .. } => {
                 self.is_format_five = start.format() < circlestore_protocol::StoreFormat::SIX;
                 self.limits_creators = start.format() > circlestore_protocol::StoreFormat::SIX;
@@ -959,7 +978,7 @@ impl Members {
     }
 
     /// The devices and paper keys, which keep their users in the store.
-    fn lasting(&self) -> impl Iterator<Item = (DeviceId, UserId)> {
+    pub(super) fn lasting(&self) -> impl Iterator<Item = (DeviceId, UserId)> {
         let papers = self
             .unused(CodeKind::PaperKey)
             .map(|(id, _, user)| (id, user));

@@ -25,6 +25,7 @@ mod numbering;
 mod oracle;
 mod outbox;
 pub mod permissions;
+mod ranks;
 mod readers;
 mod rejections;
 mod replacements;

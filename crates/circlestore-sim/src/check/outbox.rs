@@ -1003,6 +1003,8 @@ impl Checker {
             }
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
+                    || members.has_had_a_rank_since(item.made_at)
+                        && ["revoke", "grant", "replacement"].contains(&item.kind.as_str())
             }
             Made::Change { .. }
                 if error == "Superseded"

@@ -350,7 +350,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/store/suspension.rs", "others.len() > 1", "others.len() > 9"),
     ]},
     Mutant { name: "one-admin-suspends-a-senior-paper-key", breaks: Liveness, edits: &[
-        edit("circlestore-protocol/src/roster/store/suspension.rs", "named.retain(|it| !self.is_senior_paper_key(*it));", ""),
+        edit("circlestore-protocol/src/roster/store/suspension.rs", "named.retain(|it| !self.is_early_paper_key(*it));", ""),
     ]},
     Mutant { name: "trimming-waits-for-a-suspended-admin", breaks: Liveness, edits: &[
         edit("circlestore-protocol/src/roster/vouching.rs", "!self.store.was_shut_out(user, pin, until)", "(true || self.store.was_shut_out(user, pin, until))"),

@@ -620,12 +620,7 @@ impl World {
         self.change(FOUNDER, |it| it.set_admin(nurse, true))?;
         self.insert(FOUNDER, &[Store, Store])?;
         let other = self.team(FOUNDER)?;
-        // The entries that follow a revocation would otherwise be hers, and take the places of her two receipts.
-        self.settle()?;
-        self.take_offline(NURSE);
         self.change(LEAVER, |it| it.revoke(&[leaver], &[]))?;
-        self.settle()?;
-        self.phones[NURSE].offline_until = 0;
         self.settle()?;
         super::write_with_a_withheld_key(self, Store)?;
         self.settle()?;

@@ -19,7 +19,7 @@ use crate::{
 const GUEST: usize = 3;
 const ACCOMPLICE: usize = 4;
 
-/// The circle is closed and reopened before `act`, so that its next writer opens an epoch.
+/// The guest is removed, and the circle is closed and reopened before `act`, so that its next writer opens an epoch.
 fn stage_with_a_closed_epoch(
     retention: Duration,
     act: impl FnOnce(&mut World, CircleId) -> Checked,
@@ -31,6 +31,9 @@ fn stage_with_a_closed_epoch(
 }
 
 fn close_an_epoch(world: &mut World, circle: CircleId) -> Checked {
+    let guest = world.user(GUEST);
+    world.change(FOUNDER, |device| device.remove_members(circle, &[guest]))?;
+    world.let_pass(500)?;
     // After a leave, an honest member would open the next epoch at once.
     world.change(FOUNDER, |device| device.close_circle(circle))?;
     world.let_pass(500)?;
@@ -55,7 +58,7 @@ impl World {
         self.let_pass(1_000)
     }
 
-    /// The founder adds the guest, and so opens an epoch that all can read. The liar will
+    /// The founder adds the guest again, and so opens an epoch that all can read. The liar will
     /// publish only full checkpoints.
     fn open_an_epoch_for_all(&mut self, circle: CircleId) -> Checked {
         self.set_rules(LIAR, |rules| rules.delta_weight = u64::MAX);

@@ -39,6 +39,7 @@ pub(crate) fn kind_of(intent: &Intent) -> &'static str {
         | Intent::Snapshot { .. }
         | Intent::Anchor(_)
         | Intent::Settle(_)
+        | Intent::Age(_)
         | Intent::Propose(_) => "",
     }
 }
@@ -75,6 +76,7 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             json!({ "audience": audience.to_string(), "change": change.0 })
         }
         Intent::Settle(change) => json!({ "change": change.0 }),
+        Intent::Age(through) => json!({ "through": through.0 }),
         Intent::Retract(proposal) => json!({ "proposal": proposal.0 }),
         Intent::ConfirmDevice { user, device } => {
             json!({ "user": user.to_string(), "device": device.to_string() })

@@ -418,7 +418,7 @@ fn a_paper_key_from_before_the_second_admin_outlasts_her_thief() {
     assert_eq!(column(&back, "SELECT id FROM notice"), ["later".into()]);
     back.revoke(&[], &[dan.id()]).unwrap();
     office.stage.sync(&[&back]);
-    assert_eq!(office.standing(&dan), "Suspended");
+    assert_eq!(office.standing(&dan), "revoked");
 }
 
 #[test]

@@ -55,9 +55,7 @@ fn the_revocation_of_a_guest_names_her_own_guests() {
     assert_eq!(ada.users_invited_by_revoked(item).unwrap(), [user(&second)]);
 }
 
-// Known issue known-20, by the route that no rule about ending paper keys closes.
 #[test]
-#[should_panic(expected = "the thief keeps the store")]
 fn an_only_admins_paper_key_outranks_the_admins_whom_her_stolen_phone_appoints() {
     let (mut office, [phone, ..]) = office(1);
     let paper = phone.paper_key().unwrap().code;

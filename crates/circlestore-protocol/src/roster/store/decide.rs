@@ -35,7 +35,8 @@ impl StoreRoster {
                 StoreChange::Found { .. }
                 | StoreChange::Join { .. }
                 | StoreChange::Copy { .. }
-                | StoreChange::Settle(_),
+                | StoreChange::Settle(_)
+                | StoreChange::Age(_),
             )
             | Change::Key(KeyChange::AskKey(_) | KeyChange::Rewrap(..))
             | Change::Snapshot(_)
@@ -115,7 +116,8 @@ impl StoreRoster {
             Motion::of(change).is_some_and(|motion| self.consent.seconder(admin, &motion).is_some())
         };
         require(
-            !self.needs_consent(admin, change) || is_seconded(),
+            (!self.needs_consent(author, change) || is_seconded())
+                && !self.is_outranked(author, change),
             Rejection::NeedsConsent,
         )
     }
@@ -248,7 +250,7 @@ impl StoreRoster {
             }
             StoreChange::Propose(motion) => {
                 let (admin, change) = (acting_user()?, motion.change());
-                let suspended = self.would_suspend(admin, motion);
+                let suspended = self.would_suspend(author, motion);
                 require(
                     self.is_admin(admin) || !suspended.is_empty(),
                     Rejection::NotPermitted,
@@ -271,7 +273,8 @@ impl StoreRoster {
                     && self.binds_to_consent(admin)
                     && !self.others_ended_by(admin, &change).is_empty();
                 require(
-                    self.needs_consent(admin, &change)
+                    self.needs_consent(author, &change)
+                        || self.is_outranked(author, &change)
                         || may_take_a_circle
                         || !suspended.is_empty(),
                     Denial::Stale,
@@ -290,6 +293,10 @@ impl StoreRoster {
             StoreChange::Settle(revocation) => {
                 acting_user()?;
                 self.decide_settling(*revocation)
+            }
+            StoreChange::Age(through) => {
+                acting_user()?;
+                self.decide_age(*through)
             }
             StoreChange::Anchor(anchor) => self.decide_anchor(store, author, anchor),
             StoreChange::Confirm(device) => {
@@ -444,10 +451,14 @@ impl StoreRoster {
     }
 
     /// Whether an admin's valid change needs another's consent. The only admin needs none.
-    pub(in crate::roster) fn needs_consent(&self, admin: UserId, change: &StoreChange) -> bool {
-        if !self.binds_to_consent(admin) {
+    pub(in crate::roster) fn needs_consent(&self, author: DeviceId, change: &StoreChange) -> bool {
+        let admin = self.acting_user(author, Rosters::NOW).ok();
+        let is_bound = |it: &UserId| {
+            self.binds_to_consent(*it) && !self.overrules_new_admins(author, *it, change)
+        };
+        let Some(admin) = admin.filter(is_bound) else {
             return false;
-        }
+        };
         match change {
             // Whoever makes a code can use it herself, so no consent lets a code make an admin.
             StoreChange::Invite {
@@ -484,6 +495,7 @@ impl StoreRoster {
             | StoreChange::Retract(_)
             | StoreChange::Anchor(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => false,
         }
     }

@@ -193,6 +193,7 @@ impl StoreRoster {
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
                 && self.keeps_migrations_of(earlier)
+                && self.keeps_ranks_of(earlier, known)
                 && self
                     .provisionals
                     .continue_from(&earlier.provisionals, known)

@@ -17,6 +17,7 @@ impl StoreRoster {
         let actor = self.acting_user(author, Rosters::NOW);
         // Counting the change ends its proposal, on which this depends.
         let revoked = self.revoked_by(change);
+        self.follow_ranks(author, change);
         if let Ok(actor) = actor
             && self.requires_consent()
         {
@@ -155,7 +156,7 @@ impl StoreRoster {
             }
             StoreChange::Set(Setting::Format(format)) => self.formats.push((position, *format)),
             StoreChange::Propose(motion) => {
-                self.suspend(actor(), motion, position);
+                self.suspend((author, actor()), motion, position);
                 self.consent.propose(Proposal {
                     position,
                     user: actor(),
@@ -166,6 +167,7 @@ impl StoreRoster {
             StoreChange::Anchor(anchor) => self.enact_anchor(author, anchor, position),
             StoreChange::Reinstate(revocation) => self.reinstate(*revocation, position),
             StoreChange::Settle(revocation) => self.settle(*revocation),
+            StoreChange::Age(through) => self.age(*through, position),
             StoreChange::Retract(proposal) => self.retract(actor(), *proposal, position),
         }
     }

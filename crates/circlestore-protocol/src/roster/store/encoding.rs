@@ -36,7 +36,7 @@ impl Serialize for StoreRoster {
             fields.serialize_element(&self.invite_marks)?;
         }
         if rules.departures_await_shown_keys {
-            fields.serialize_element(&self.provisionals)?;
+            fields.serialize_element(&(&self.provisionals, &self.seniority))?;
         }
         fields.end()
     }
@@ -70,7 +70,8 @@ impl<'de> Visitor<'de> for Fields {
             roster.invite_marks = fields.next_element()?.ok_or_else(|| missing(3))?;
         }
         if roster.rules().departures_await_shown_keys {
-            roster.provisionals = fields.next_element()?.ok_or_else(|| missing(4))?;
+            (roster.provisionals, roster.seniority) =
+                fields.next_element()?.ok_or_else(|| missing(4))?;
         }
         Ok(roster)
     }

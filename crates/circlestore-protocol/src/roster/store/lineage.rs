@@ -37,7 +37,7 @@ impl StoreRoster {
 
     /// What a revocation by `author` must name beside `named`, in order to end all that descends from them.
     ///
-    /// It spares those in `keep`, the author, and the devices through which the author came in, each with
+    /// It spares those in `keep`, those that outrank the author, the author, and the devices through which the author came in, each with
     /// its own descendants. It also spares the paper keys that a named device made, if their user would
     /// have nothing else left: that is what she printed them for.
     pub fn lineage(
@@ -50,6 +50,12 @@ impl StoreRoster {
         let line = std::iter::successors(Some(author), |device| self.linked_by(*device));
         // Each came in after the one before it, unless a snapshot is false.
         spared.extend(line.take(self.siblings(author).len()));
+        let admins = self.current_admins().flat_map(|it| self.principals_of(it));
+        spared.extend(
+            admins
+                .map(|(id, _)| id)
+                .filter(|it| self.outranks(*it, author)),
+        );
         let roots = Vec::from_iter(named.iter().copied().filter(|it| *it != author));
         let found = self.descendants(&roots, &spared);
         let named = BTreeSet::from_iter(named);
@@ -69,8 +75,7 @@ impl StoreRoster {
         // A thief must not be able to make his own revocation wait for a second admin, by inviting many.
         let needs_consent = |more: &[DeviceId]| {
             let (users, devices) = (Vec::new(), [&roots, more].concat());
-            let user = self.acting_user(author, Rosters::NOW);
-            user.is_ok_and(|it| self.needs_consent(it, &StoreChange::Revoke { users, devices }))
+            self.needs_consent(author, &StoreChange::Revoke { users, devices })
         };
         if all.len() > own.len() && needs_consent(&all) && !needs_consent(&own) {
             return own;

@@ -11,6 +11,7 @@ mod migrations;
 mod provisional;
 mod replacement_codes;
 mod revocation;
+mod seniority;
 mod suspension;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -66,6 +67,9 @@ pub struct StoreRoster {
     /// It is encoded only from format 9 on.
     #[serde(skip)]
     pub(super) provisionals: provisional::Provisionals,
+    /// The same.
+    #[serde(skip)]
+    pub(super) seniority: seniority::Seniority,
 }
 
 impl StoreRoster {

@@ -84,6 +84,7 @@ impl StoreRoster {
             | StoreChange::Anchor(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Restart(_) => BTreeSet::new(),
         }
     }

@@ -129,10 +129,12 @@ impl StoreRoster {
     /// Elsewhere she may also name single devices of theirs, since those can be stolen like any other.
     pub(in crate::roster) fn would_suspend(
         &self,
-        admin: UserId,
+        author: DeviceId,
         motion: &Motion,
     ) -> BTreeSet<DeviceId> {
-        let Motion::Revoke { users, devices } = motion else {
+        let (Motion::Revoke { users, devices }, Ok(admin)) =
+            (motion, self.acting_user(author, Rosters::NOW))
+        else {
             return BTreeSet::new();
         };
         let is_own = |id: &DeviceId| self.principal(*id).is_some_and(|it| it.user == admin);
@@ -144,12 +146,20 @@ impl StoreRoster {
         let may = self.rules().proposals_suspend
             && (self.is_admin(admin) || is_all_her_own())
             && self.ends_a_device(users, devices);
-        let is_for_stolen_devices = self.consent.threshold() == Some(Consent::NO_NUMBER)
+        // A thief can set a number too.
+        let is_for_stolen_devices = (self.consent.threshold() == Some(Consent::NO_NUMBER)
+            || self.has_rank(author))
             && !users.iter().any(|it| self.is_protected(*it));
-        if may && !self.needs_consent(admin, &motion.change()) {
-            self.ended_by(users, devices)
-        } else if may && is_for_stolen_devices {
-            self.suspension_among_admins(admin, self.ended_by(users, devices))
+        let mut named = self.ended_by(users, devices);
+        named.retain(|it| !self.outranks(*it, author));
+        if !may || !named.iter().any(|it| self.is_live_and_lasting(*it)) {
+            BTreeSet::new()
+        } else if !self.needs_consent(author, &motion.change()) {
+            named
+        } else if is_for_stolen_devices {
+            let mut suspended = self.suspension_among_admins(admin, named);
+            suspended.retain(|it| !self.outranks(*it, author));
+            suspended
         } else {
             BTreeSet::new()
         }
@@ -157,13 +167,13 @@ impl StoreRoster {
 
     /// Limits a suspension so that the other admins can answer it, since its author's own phone may be the stolen one.
     ///
-    /// She suspends one of them at a time, and no [senior paper key](Self::is_senior_paper_key).
+    /// She suspends one of them at a time, and no [early paper key](Self::is_early_paper_key).
     fn suspension_among_admins(
         &self,
         admin: UserId,
         mut named: BTreeSet<DeviceId>,
     ) -> BTreeSet<DeviceId> {
-        named.retain(|it| !self.is_senior_paper_key(*it));
+        named.retain(|it| !self.is_early_paper_key(*it));
         let earlier =
             (self.consent.proposals_of(admin)).flat_map(|it| self.suspended_by(it.position));
         let all = (earlier.chain(named.iter().copied())).filter_map(|it| self.principal(it));
@@ -172,10 +182,13 @@ impl StoreRoster {
         if others.len() > 1 || !named.iter().any(|it| self.is_live_and_lasting(*it)) {
             return BTreeSet::new();
         }
-        // A senior key keeps its user off hold. So her later paper keys, which may be a thief's, go with her last device.
-        if let Some(other) = others.first().filter(|it| self.has_senior_paper_key(**it)) {
+        // An early key keeps its user off hold. So her later paper keys, which may be a thief's, go with her last device.
+        if let Some(other) = others
+            .first()
+            .filter(|it| self.has_early_paper_key(**it) || self.has_a_ranked_way_in(**it))
+        {
             let (devices, papers): (Vec<_>, Vec<_>) = (self.principals_of(*other))
-                .filter(|(id, _)| self.is_live_and_lasting(*id) && !self.is_senior_paper_key(*id))
+                .filter(|(id, _)| self.is_live_and_lasting(*id) && !self.is_early_paper_key(*id))
                 .partition(|(_, it)| it.is_device());
             let is_out = |id| named.contains(id) || self.is_suspended(*id, Rosters::NOW);
             if devices.iter().all(|(id, _)| is_out(id)) {
@@ -187,11 +200,11 @@ impl StoreRoster {
 
     /// Whether it is a paper key that an admin had before she came to need another's consent. No thief can have printed
     /// it since, and the other admins took her on with it.
-    fn is_senior_paper_key(&self, id: DeviceId) -> bool {
-        self.is_live_and_lasting(id) && self.was_senior_paper_key(id, Rosters::NOW)
+    fn is_early_paper_key(&self, id: DeviceId) -> bool {
+        self.is_live_and_lasting(id) && self.was_early_paper_key(id, Rosters::NOW)
     }
 
-    pub(in crate::roster) fn was_senior_paper_key(&self, id: DeviceId, position: Position) -> bool {
+    pub(in crate::roster) fn was_early_paper_key(&self, id: DeviceId, position: Position) -> bool {
         let bound_since = |user| {
             let appointment =
                 (self.user(user)?.periods_of(Right::Admin)).find(|it| it.holds(position))?;
@@ -203,9 +216,9 @@ impl StoreRoster {
         })
     }
 
-    fn has_senior_paper_key(&self, user: UserId) -> bool {
+    fn has_early_paper_key(&self, user: UserId) -> bool {
         (self.principals_of(user))
-            .any(|(id, _)| self.is_senior_paper_key(id) && !self.is_suspended(id, Rosters::NOW))
+            .any(|(id, _)| self.is_early_paper_key(id) && !self.is_suspended(id, Rosters::NOW))
     }
 
     /// Whether suspensions have kept a user from having any device from `first` to `last`.
@@ -226,8 +239,13 @@ impl StoreRoster {
     }
 
     /// Suspends what an admin's proposal at `position` does.
-    pub(super) fn suspend(&mut self, admin: UserId, motion: &Motion, position: Position) {
-        let devices = self.would_suspend(admin, motion);
+    pub(super) fn suspend(
+        &mut self,
+        (author, admin): (DeviceId, UserId),
+        motion: &Motion,
+        position: Position,
+    ) {
+        let devices = self.would_suspend(author, motion);
         if devices.is_empty() {
             return;
         }
@@ -265,8 +283,7 @@ impl StoreRoster {
     ) {
         let leaves_a_way_in = |id: &&DeviceId| {
             self.principal(**id).is_some_and(|it| {
-                self.keeps_a_way_in(it.user, &BTreeSet::new())
-                    && !self.has_senior_paper_key(it.user)
+                self.keeps_a_way_in(it.user, &BTreeSet::new()) && !self.has_early_paper_key(it.user)
             })
         };
         self.begin_holds(

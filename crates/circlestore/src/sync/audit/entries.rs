@@ -153,6 +153,7 @@ pub(super) fn roster_audit_action(
             ("reinstate", json!({ "change": change.0 }))
         }
         Change::Store(StoreChange::Settle(change)) => ("settle", json!({ "change": change.0 })),
+        Change::Store(StoreChange::Age(through)) => ("age", json!({ "through": through.0 })),
         Change::Store(StoreChange::Confirm(device)) => {
             ("confirm", json!({ "device": device.to_string() }))
         }

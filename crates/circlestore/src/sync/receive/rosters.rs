@@ -336,6 +336,7 @@ fn read_change(
             | StoreChange::Retract(_)
             | StoreChange::Reinstate(_)
             | StoreChange::Settle(_)
+            | StoreChange::Age(_)
             | StoreChange::Anchor(_)
             | StoreChange::Restart(_),
         )
@@ -623,6 +624,8 @@ fn note_for_directory(
         Change::Store(StoreChange::Join { invite, .. }) => {
             unsaved.users.extend(user_of(entry.actor()));
             unsaved.codes.insert(*invite);
+            // Using a paper key ends the notices about it.
+            unsaved.has_settings |= store.principal(*invite).is_some_and(|it| it.is_lasting());
             if let Some(code) = store
                 .principal(*invite)
                 .filter(|code| code.is_for_another())
@@ -657,7 +660,7 @@ unsaved.members.extend(circles.into_iter().flatten());
             StoreChange::Set(_)
             | StoreChange::Propose(_)
             | StoreChange::Retract(_)
-| StoreChange::Reinstate(_) | StoreChange::Settle(_)
+| StoreChange::Reinstate(_) | StoreChange::Settle(_) | StoreChange::Age(_)
             | StoreChange::Keeper { .. }
             | StoreChange::Restart(_),
         ) => unsaved.has_settings = true,

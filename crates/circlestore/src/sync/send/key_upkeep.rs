@@ -163,6 +163,15 @@ impl KeyUpkeep {
                 void: Vec::new(),
             });
         }
+        // It goes ahead of the outbox, whose changes it may bear on.
+        if let Some(age) = self.due_changes.pop_if(|it| {
+            matches!(it, DueChange::Age(_))
+                && pipeline.is_empty()
+                && !moment.owes_first_rows
+                && !pipeline.pauses.holds_unasked()
+        }) {
+            return Some(age.into());
+        }
         if moment.outbox_waits && std::mem::take(&mut self.went_last) {
             context.outgoing.wake_by(now_ms);
             return None;
@@ -246,6 +255,7 @@ impl KeyUpkeep {
         let mut list: Vec<_> = asks(sync_state, audiences, me)
             .into_iter()
             .chain(openings_for_codes(sync_state))
+            .chain(changes_after_notice(&sync_state.rosters, me))
             .chain(openings_after_a_restart(sync_state, audiences))
             .chain(super::resumes::openings(sync_state, audiences))
             .chain(used_code::openings_in_circles(sync_state, audiences, me))
@@ -352,6 +362,18 @@ fn asks(sync_state: &SyncState, audiences: &[Audience], me: DeviceId) -> Vec<Int
     unasked
         .map(|(audience, epoch)| Intent::AskKey { audience, epoch })
         .collect()
+}
+
+/// The changes of which this device has given notice a retention ago. One that may cost a circle is left to a person.
+fn changes_after_notice(rosters: &Rosters, me: DeviceId) -> impl Iterator<Item = Intent> {
+    let harmless = rosters.store().notices_run_out(me).filter(move |it| {
+        let ending = rosters.store().revoked_by(&it.motion.change());
+        rosters.circles_endangered_by(me, &ending).is_empty()
+    });
+    harmless.map(|it| Intent::Consent {
+        proposal: it.position,
+        motion: it.motion.clone(),
+    })
 }
 
 /// The openings that pass the keys which this device has been given on to its user's codes.
