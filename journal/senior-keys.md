@@ -30,6 +30,8 @@ A relay checks that entry by the store's calendar, which no wrong date moves. Th
 
 ## The first key
 
+The first version made any key senior at once that an only admin printed. A thief could then print one on her phone, and her laptop could no longer end it. So that holds only while she has one device.
+
 A thief can print the first key of an only admin who has none. So `init` prints one at a terminal. It prints none for a script, whose output may be logged. A key in the device's folder would be stolen with it.
 
 ## Not done

@@ -90,6 +90,12 @@ impl StoreRoster {
         (self.latest_hold(user, position)).is_some_and(|it| it.span.holds(position))
     }
 
+    /// Whether an admin has confirmed a device of hers after a position, and so ended all her others.
+    pub(super) fn was_confirmed_since(&self, user: UserId, position: Position) -> bool {
+        let mut holds = self.record.holds.of(user).iter();
+        holds.any(|it| it.confirmed.is_some() && it.span.until > Some(position))
+    }
+
     /// Where her latest hold ended.
     pub(super) fn hold_ended_at(&self, user: UserId) -> Option<Position> {
         self.record.holds.of(user).last()?.span.until

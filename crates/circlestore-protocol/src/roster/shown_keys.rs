@@ -131,7 +131,7 @@ impl Rosters {
             let before = Position(revocation.0.saturating_sub(1));
             let mut circles = self.circles_of_holders(&it.ended, before).into_iter();
             let awaits = |id| self.circles[&id].awaits_keys_since(&self.store, revocation, old);
-            !self.store.reinstated_by(revocation).is_empty()
+            !self.store.may_yet_return(revocation).is_empty()
                 && (circles.any(awaits) || revocation > old && self.may_be_by_a_thief(it))
         })
     }

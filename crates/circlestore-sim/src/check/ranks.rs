@@ -12,7 +12,7 @@ pub struct ModelRanks {
     pub apply: bool,
     /// Everything up to here is a retention old.
     pub aged: u64,
-    /// Where each paper key was printed, and whether its user was then the only admin.
+    /// Where each paper key was printed, and whether its user was then the only admin, with one device.
     printed: BTreeMap<DeviceId, (u64, bool)>,
     /// The ranks that have been passed on, and where a device's runs out.
     inherited: BTreeMap<DeviceId, (u64, u64)>,
@@ -103,6 +103,11 @@ impl Members {
             } => {
                 let is_alone = self.admins.iter().eq([&self.devices[&author]]);
                 let first_id = self.first_id_of(author);
+                let mut hers = self
+                    .devices
+                    .iter()
+                    .filter(|(_, it)| **it == self.devices[&author]);
+                let is_alone = is_alone && hers.all(|(id, _)| self.first_id_of(*id) == first_id);
                 let ranks = &mut self.ranks;
                 ranks.printed.insert(keys.id(), (position, is_alone));
                 if let Some((rank, _)) = ranks

@@ -647,6 +647,8 @@ impl World {
             self.settle()?;
             self.pass_both_horizons(circle)?;
         }
+        // The writes may have been deleted before the change, and then pushed nothing out.
+        self.keep_two_receipts_of_writes();
         self.restart_relays(self.relays.limits.clone());
         crate::actions::faults::restore(self)?;
         self.phones[NURSE].offline_until = 0;

@@ -67,7 +67,9 @@ fn erase(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 /// Takes a message of the greeting in which a revoked device asks.
 pub(super) fn hear_answer(syncer: &mut Syncer, message: ToDevice) -> Result<Option<ToDevice>> {
     match message {
-        ToDevice::KeepKeys(kept) if kept.is_empty() => syncer.transact_with(Durability::Durable, erase)?,
+        ToDevice::KeepKeys(kept) if kept.is_empty() => {
+            syncer.transact_with(Durability::Durable, erase)?
+        }
         // A device that is still revoked would have been told about its keys first.
         ToDevice::Rosters { .. } | ToDevice::Snapshots(_) | ToDevice::SnapshotBytes(_) => {
             syncer.transact_with(Durability::Durable, start_again)?
@@ -76,7 +78,10 @@ pub(super) fn hear_answer(syncer: &mut Syncer, message: ToDevice) -> Result<Opti
         ToDevice::KeepKeys(_)
         | ToDevice::Parted
         | ToDevice::Bye(
-            CloseReason::Revoked | CloseReason::RolledBack | CloseReason::UnknownDevice | CloseReason::UnknownStore,
+            CloseReason::Revoked
+            | CloseReason::RolledBack
+            | CloseReason::UnknownDevice
+            | CloseReason::UnknownStore,
         ) => {}
         ToDevice::Bye(_) => return Ok(Some(message)),
         _ => return Ok(None),

@@ -193,3 +193,15 @@ fn a_relay_logs_no_age_before_its_time() {
     let early = mallory.change(&office.stage, &Intent::Age(Position(head)));
     assert!(mallory.submit(&mut office.stage, early).is_err());
 }
+
+#[test]
+fn her_other_device_ends_a_paper_key_that_a_thief_has_just_printed() {
+    let (mut office, [phone, ..]) = office(1);
+    let laptop = office.stage.link(&phone);
+    office.stage.sync(&[&laptop, &phone]);
+    let thiefs_paper = phone.paper_key().unwrap().code;
+    office.stage.sync(&[&phone, &laptop]);
+    laptop.revoke(&[], &[phone.id()]).unwrap();
+    office.stage.sync(&[&laptop]);
+    assert_eq!(office.standing(&with_code(&thiefs_paper)), "InviteEnded");
+}

@@ -329,3 +329,35 @@ fn a_users_own_circle_outlasts_her_stolen_phones_revocation_of_all_else_that_she
     office.stage.sync(&[&laptop]);
     assert_eq!(notes(&laptop), ["first".into()]);
 }
+
+#[test]
+fn taking_back_a_devices_revocation_does_not_undo_its_users() {
+    let (mut office, [ada, _, cleo, _]) = office(1);
+    let tablet = office.stage.link(&cleo);
+    office.stage.sync(&[&tablet, &ada]);
+    ada.revoke(&[], &[tablet.id()]).unwrap();
+    office.revoke(&ada, &[&cleo], Allow::default());
+    let [first, second] = open_changes(&ada)[..] else {
+        panic!("both can be taken back");
+    };
+    let outcomes = [first, second, first].map(|change| {
+        let item = ada.retract_proposal(change).unwrap();
+        office.stage.sync(&[&ada]);
+        (error_of(&ada, item), office.standing(&tablet))
+    });
+    let superseded = Some("Superseded".into());
+    assert_eq!(
+        outcomes,
+        [(superseded, "revoked"), (None, "revoked"), (None, "in")]
+    );
+}
+
+#[test]
+fn an_admin_cannot_take_back_her_own_removal_by_another() {
+    let (mut office, [ada, ben, _, dan]) = office(2);
+    ben.add_members(office.team, &[user(&dan)], false).unwrap();
+    office.stage.sync(&[&ben, &dan, &ada]);
+    ada.remove_members(office.team, &[user(&dan)]).unwrap();
+    office.stage.sync(&[&ada, &dan]);
+    assert_eq!([&ada, &dan].map(|it| open_changes(it).len()), [1, 0]);
+}

@@ -25,7 +25,7 @@ impl CircleRoster {
         (ends.filter_map(|at| self.decide_return(store, user, at, Rosters::NOW).ok())).collect()
     }
 
-    /// A leave is taken back by its user, and an admin's removal of others by an admin.
+    /// A leave is taken back by its user, and an admin's removal of others by an admin who is not among them.
     pub(super) fn decide_return(
         &self,
         store: &StoreRoster,
@@ -50,7 +50,11 @@ impl CircleRoster {
             .any(|it| it.until == Some(removal))
         {
             true => actor == remover,
-            false => store.is_admin_at(remover, removal) && store.is_admin_at(actor, position),
+            false => {
+                store.is_admin_at(remover, removal)
+                    && store.is_admin_at(actor, position)
+                    && !returning.contains(&actor)
+            }
         };
         crate::denial::require(may, Rejection::NotPermitted).map(|()| OpenRemoval {
             position: removal,

@@ -50,19 +50,37 @@ impl StoreRoster {
         (principal.span.until).filter(|at| self.provisional_at(*at).is_some())
     }
 
-    /// The devices and paper keys that taking a revocation back would restore. Those of a user who has since used a
-    /// replacement code stay out.
+    /// The devices and paper keys that taking a revocation back would restore now. A later revocation of their user
+    /// must be taken back first.
     pub fn reinstated_by(&self, revocation: Position) -> Vec<DeviceId> {
-        let is_of_her_present_span = |id: &DeviceId| {
+        self.ended_at(revocation, |until| until == revocation)
+    }
+
+    /// The same, if those later revocations that can be taken back are.
+    pub(in crate::roster) fn may_yet_return(&self, revocation: Position) -> Vec<DeviceId> {
+        self.ended_at(revocation, |until| self.provisional_at(until).is_some())
+    }
+
+    /// It leaves out those of a user who has since used a replacement code or had another device confirmed, or who has
+    /// left the store where she may not `return_from`.
+    fn ended_at(
+        &self,
+        revocation: Position,
+        return_from: impl Fn(Position) -> bool,
+    ) -> Vec<DeviceId> {
+        let may_return = |id: &DeviceId| {
             self.principal(*id).is_some_and(|it| {
                 let span = self.user(it.user).map(|user| user.span);
                 it.span.until == Some(revocation)
-                    && span.is_some_and(|span| span.from <= it.span.from)
+                    && span.is_some_and(|span| {
+                        span.from <= it.span.from && span.until.is_none_or(&return_from)
+                    })
+                    && !self.was_confirmed_since(it.user, revocation)
             })
         };
         let ended = self.provisional_at(revocation).map(|it| &it.ended[..]);
         let ended = ended.unwrap_or_default().iter().copied();
-        ended.filter(is_of_her_present_span).collect()
+        ended.filter(may_return).collect()
     }
 
     /// Whether a user may take a revocation back, with a second admin's consent if it had that.
@@ -163,7 +181,7 @@ impl StoreRoster {
     pub(super) fn with_reinstatements_of(&self, later: &Self, known: Position) -> Option<Self> {
         let mut reopened: Option<Self> = None;
         for (revocation, _) in self.provisional_revocations() {
-            for id in self.reinstated_by(revocation) {
+            for id in self.may_yet_return(revocation) {
                 let end = (later.consent.suspensions.of(id).iter())
                     .find_map(|it| it.until.filter(|_| it.from == revocation));
                 if let Some(end) = end.filter(|it| *it > known) {

@@ -1,6 +1,6 @@
 //! An admin's **senior** paper key outranks every phone, so that a thief with hers cannot take the store.
 //!
-//! A key is senior once she has had it, as an admin, for a retention, or if she printed it as the only admin. Its **rank**
+//! A key is senior once she has had it, as an admin, for a retention, or if she printed it as the only admin, on her only device. Its **rank**
 //! is where that began, and the older of two wins. The device that uses it has its rank for a retention, or until it
 //! prints the next key, which then has it.
 //!
@@ -54,7 +54,13 @@ impl StoreRoster {
             .get(&self.first_id(id))
             .filter(|it| **it >= appointed);
         let was_alone = || {
+            // Where she has another device, that could not otherwise end a key which a thief has just printed.
+            let maker = principal.maker().map(|it| self.first_id(it));
+            let mut devices = self
+                .principals_of(user)
+                .filter(|(_, it)| it.is_device() && it.span.holds(made));
             appointed < made
+                && devices.all(|(id, _)| Some(self.first_id(id)) == maker)
                 && (self.admins.iter()).all(|it| *it == user || !self.is_admin_at(*it, made))
         };
         let own = Some(made.max(appointed)).filter(|since| {

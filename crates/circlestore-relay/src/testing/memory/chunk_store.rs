@@ -19,7 +19,7 @@ pub(super) struct MemoryChunks {
     trim_points: Bytes,
     is_frozen: bool,
     anchor: Option<Bytes>,
-    receipts: BTreeMap<DeviceId, BTreeMap<i64, FiledReceipt>>,
+    pub(super) receipts: BTreeMap<DeviceId, BTreeMap<i64, FiledReceipt>>,
 }
 
 impl Memory {

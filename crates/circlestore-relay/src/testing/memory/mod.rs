@@ -111,9 +111,15 @@ impl Memory {
         self.disk.lock().keeps_none_for_good = true;
     }
 
-    /// From now on it keeps only so many receipts of each device, so that a short history has gaps.
+    /// It keeps only the latest so many receipts of each device, now and from now on, so that a short history has gaps.
     pub fn keep_fewer_receipts(&self, count: u64) {
-        self.disk.lock().fewer_receipts = Some(count);
+        let mut disk = self.disk.lock();
+        disk.fewer_receipts = Some(count);
+        let stores = disk.stores.values_mut();
+        for filed in stores.flat_map(|it| it.chunk_store.receipts.values_mut()) {
+            let latest = filed.keys().next_back().copied().unwrap_or_default();
+            filed.retain(|key, _| *key < 0 || *key > latest - count.cast_signed());
+        }
     }
 
     /// Whether an append is waiting.
