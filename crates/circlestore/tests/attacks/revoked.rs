@@ -60,6 +60,7 @@ fn parts_in(messages: &[ToDevice]) -> Vec<(Position, Audience)> {
             ToDevice::Private(entries) => entries,
             ToDevice::Rosters { wraps, .. } if wraps.is_empty() => continue,
             ToDevice::Own(_) | ToDevice::OwnProofs(_) => continue,
+            ToDevice::KeepKeys(kept) if kept.iter().all(|it| *it == Audience::Store) => continue,
             ToDevice::Welcome { .. } | ToDevice::Bye(_) => continue,
             other => panic!("a revoked device is sent {other:?}"),
         };
