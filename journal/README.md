@@ -34,7 +34,10 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Large deletes](large-deletes.md) | current |
 | [A search is right, or fails by name](search-backlog.md) | current |
 | [A device's own rowids](rowids.md) | current |
-| [Keys that pass to other rows](passed-keys.md) | current |
+| [Keys that pass to other rows](passed-keys.md) | replaced by [row-identity](row-identity.md) |
+| [Each row has an identity](row-identity.md) | current |
+| [A circle's rows return with their parent](returning-rows.md) | current |
+| [Keeping a deleted row only for the retention](forgotten-parents.md) | current |
 | [Reading migrations closely](reading-migrations-closely.md) | current |
 
 ## Syncing
@@ -85,7 +88,10 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What a code names, and what it opens after its use](codes-and-their-keys.md) | current |
 | [Files beside the rows](files.md) | current |
 | [The last gaps in resuming](last-gaps-in-resuming.md) | current |
-| [Who keeps a circle's keys](last-keys.md) | current |
+| [Who keeps a circle's keys](last-keys.md) | partly replaced by [shown-keys](shown-keys.md) |
+| [Rows go at once, and keys after proof](shown-keys.md) | current |
+| [A senior paper key outranks every phone](senior-keys.md) | current |
+| [What a lost log must cost](what-a-lost-log-must-cost.md) | current |
 | [A restart gives up nothing unasked](restarts-that-give-up-nothing.md) | current |
 | [Restoring only what was lost](restoring-lost-changes.md) | current |
 
@@ -93,6 +99,7 @@ A page is written at the time and then left as it is, so older ones use words an
 
 | page | status |
 | --- | --- |
+| [Checksums in a plain folder](page-checksums.md) | current |
 | [Catching up: pins, merged tiers, and one transaction](catching-up.md) | partly replaced by [staging-copy](staging-copy.md) |
 | [What a checkpoint holds, and how it is loaded](checkpoint-contents.md) | partly replaced by [staging-copy](staging-copy.md) and [ordered-indexes](ordered-indexes.md) |
 | [Vouches in place of disputes](vouching.md) | current |
@@ -140,6 +147,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A mirror, so that a lost disk loses nothing](mirror.md) | current |
 | [Resuming from old backups, copied folders and restarted relays](resume-after-a-second-loss.md) | current |
 | [Thousands of stores on one cluster](many-stores.md) | current |
+| [Turning an operator's warnings into defaults](operators-warnings.md) | current |
 | [Quotas and suspensions](restricting-stores.md) | current |
 | [A mirror for a cluster](cluster-mirror.md) | current |
 | [Where the fleet's slowest writes wait](tails-of-the-fleet.md) | current |
@@ -151,6 +159,7 @@ A page is written at the time and then left as it is, so older ones use words an
 
 | page | status |
 | --- | --- |
+| [Changing a column's type in the PostgreSQL copy](retyping-the-copy.md) | current |
 | [One core under Node and the browser](typescript-sdk.md) | current |
 | [Kotlin, Swift and Python](uniffi.md) | partly replaced by [drivers](drivers.md) |
 | [Drivers, and what a read costs](drivers.md) | current |
@@ -198,7 +207,9 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Independent testing of format 8](independent-testing.md) | current |
 | [Review of changed tests](review-of-changed-tests.md) | current |
 | [What the checks excuse](excuses-of-the-checks.md) | current |
-| [The promise check, and keys that pass](promise-check-of-passed-keys.md) | current |
+| [The promise check, and keys that pass](promise-check-of-passed-keys.md) | replaced by [checking-row-identity](checking-row-identity.md) |
+| [Checking that a write reaches the row that its author meant](checking-row-identity.md) | current |
+| [One lab for one store and for thousands](one-lab-for-many-stores.md) | current |
 
 ## The code's shape
 

@@ -21,6 +21,9 @@ A refusal costs a TLS handshake, where closing at once cost nothing. Handshakes 
 **The processor has no limit of its own yet.** A count for each core would be wrong by a factor of several, since a device in a pocket costs almost nothing and one on screen does not. Refusing by lateness is right only if
 another relay has room, and a relay cannot know that, or name the other, before stores are placed. A relay that is short of processor sends larger blocks less often, and its engines have threads of their own.
 
+**What is not shown.** At 150,000 devices on nine relays, [the cascade did not recur](one-lab-for-many-stores.md) with or without these limits, since each survivor needed slightly fewer connections than had caused it.
+So that run shows only that they do no harm.
+
 ## PostgreSQL
 
 The relays divide four fifths of `max_connections` by the number of leases in the roll (`archive/share.rs`). A relay starts with one connection in each pool, and grows once it knows both numbers.
