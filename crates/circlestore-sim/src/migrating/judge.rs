@@ -101,6 +101,8 @@ impl Judge {
                     outcome.state
                 );
                 if fits {
+                    self.diary
+                        .note(|| format!("it changes {}, to {:?}", migration.kind, migration.to));
                     self.diary.count(format!("migrating: {}", migration.kind));
                     self.shape = migration.to;
                     self.migrations.push(migration.clone());
@@ -199,7 +201,7 @@ impl Judge {
         let follows_a_loss =
             (self.losses.iter()).any(|(at, player)| *at > item.read && *player == item.player);
         let is_retargeted =
-            (missed.clone()).any(|it| it.to.references_code != item.shape.references_code);
+            (missed.clone()).any(|it| it.to.referenced_key() != item.shape.referenced_key());
         let has_cause = match error {
             "SchemaChanged" => {
                 let is_rival = |it: &Touch| it.is_unseen_by(item) && moved.contains(&it.key);
@@ -220,7 +222,7 @@ impl Judge {
                     || self.touches.iter().any(is_rival)
                     || !moved.is_empty() && (follows_a_loss || has_lost_a_claim)
             }
-            // Its parent is named by a key that the reference no longer leads to.
+            // Its parent can no longer be told from another row. Each such migration may also stop it as `SchemaChanged`.
             "ParentMissing" if is_retargeted && changes.iter().any(|it| it.parent().is_some()) => {
                 true
             }
@@ -229,8 +231,9 @@ impl Judge {
         ensure!(
             has_cause,
             Outcome,
-            "among migrations, {} loses as {error} with no cause",
-            item.id
+            "among migrations, {} loses as {error} with no cause, having missed {:?}",
+            item.id,
+            Vec::from_iter(missed.map(|it| it.kind))
         );
         if error == "SchemaChanged" {
             self.diary

@@ -159,7 +159,7 @@ pub struct Shape {
     /// Whether a client's primary key is `(region, id)`, and not `id` alone.
     has_wide_key: bool,
     /// Whether visits reference a client's `code`, and not its `id`.
-    pub references_code: bool,
+    references_code: bool,
     /// Whether a client's delete takes its visits, and does not null their references.
     pub cascades: bool,
     amounts: [Amount; 2],
@@ -200,6 +200,11 @@ impl Shape {
 
     pub fn amount(&self, table: Table) -> Amount {
         self.amounts[table as usize]
+    }
+
+    /// Which of a client's keys visits reference, and what its primary key is. A reference names its parent by both.
+    pub fn referenced_key(&self) -> (bool, bool, Form) {
+        (self.references_code, self.has_wide_key, self.id)
     }
 
     /// The form of a visit's `client`.

@@ -95,7 +95,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/reads.rs", "Ok(table.merges_inserts", "Ok(false && table.merges_inserts"),
     ]},
     Mutant { name: "all-devices-have-one-number", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/rosters.rs", "set_device_number(me.ordinal as u16)", "set_device_number(0)"),
+        edit("circlestore/src/sync/receive/rosters.rs", "(me.span.from, me.ordinal as u16)", "(me.span.from, 0)"),
     ]},
     Mutant { name: "a-returned-parent-keeps-its-children", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/actions.rs", "if !history.deleted_by_app &&", "if history.changed_by_action || !history.deleted_by_app &&"),
