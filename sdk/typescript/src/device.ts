@@ -129,7 +129,10 @@ export class Device {
    * Like the next two it is a write itself, and returns its outbox id. Of two that race, one applies.
    * It reaches only the rows that the write was made for, or with `ontoPresentRows` whichever have their keys now.
    */
-  restoreConflicts(write: string, options: { audience?: string; ontoPresentRows?: boolean } = {}): Promise<string> {
+  restoreConflicts(
+    write: string,
+    options: { audience?: string; ontoPresentRows?: boolean } = {},
+  ): Promise<string> {
     return this.#run("restoreConflicts", { write }, options);
   }
 
@@ -142,7 +145,10 @@ export class Device {
    * Brings back what `write` deleted in the last week, with its cascades and its nulled references.
    * With `ontoPresentRows`, whichever row has a deleted one's key gets its children and references.
    */
-  undoDelete(write: string, options: { audience?: string; ontoPresentRows?: boolean } = {}): Promise<T.Undone> {
+  undoDelete(
+    write: string,
+    options: { audience?: string; ontoPresentRows?: boolean } = {},
+  ): Promise<T.Undone> {
     return this.#run("undoDelete", { write }, options);
   }
 
