@@ -322,8 +322,14 @@ fn another_sqlite_that_reads_a_plain_folder_and_moves_its_log_damages_nothing() 
     other.execute_batch("SELECT * FROM item").unwrap();
     ada.write(&many_items("a", 50, 1000));
     ada.write("DELETE FROM item WHERE rowid % 3 <> 0");
+    ada.ok(&["local", "CREATE TABLE local__padded (bytes BLOB)"]);
+    ada.ok(&["sql", "INSERT INTO local__padded VALUES (zeroblob(1000))"]);
     let left = ada.count("item");
     drop(other);
+    assert_eq!(
+        ada.rows("SELECT length(bytes) FROM local__padded"),
+        ["1000"]
+    );
     assert_eq!(ada.count("item"), left);
     assert_eq!(ada.ok(&["doctor"])["intact"], true);
 }

@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const VFS: &CStr = c"circlestore-checksums";
 const CHECKSUM_BYTES: usize = 8;
-const SECTOR_BYTES: usize = 512;
+const LEAF_HEADER_BYTES: usize = 8;
 /// The first byte of an index's leaf, and of a table's.
 const LEAF_KINDS: [u8; 2] = [10, 13];
 /// The fields of the header that SQLite's backup changes in its copy: the journal's mode, two counters and a version.
@@ -50,28 +50,19 @@ fn checksum(page: &[u8], offset: u64) -> [u8; CHECKSUM_BYTES] {
 fn is_sound(page: &[u8], offset: u64) -> bool {
     let (content, stored) = page.split_at(page.len() - CHECKSUM_BYTES);
     match stored == [0; CHECKSUM_BYTES] {
-        true => content.iter().any(|it| *it != 0) && !has_lost_its_last_sector(page),
+        true => content.iter().any(|it| *it != 0) && !has_lost_a_cell(page),
         false => stored == checksum(page, offset),
     }
 }
 
-/// Whether a leaf of a b-tree ends in a sector of zeros, where it should have cells. That takes its checksum too.
-fn has_lost_its_last_sector(page: &[u8]) -> bool {
-    let start = page.len() - SECTOR_BYTES;
-    if !LEAF_KINDS.contains(&page[0]) || page[start..].iter().any(|it| *it != 0) {
-        return false;
-    }
-    let number = |at: usize| {
-        let bytes = page.get(at..).and_then(<[u8]>::first_chunk);
-        bytes.map_or(0, |it| usize::from(u16::from_be_bytes(*it)))
-    };
-    // Cells fill a page from its end. Deleted ones leave a rising chain of free blocks, each of which has its size.
-    let (mut free, cells) = (number(1), number(3));
-    while number(free) > free && free > 0 {
-        free = number(free);
-    }
-    let ends_free = free > 0 && free + number(free + 2) >= page.len() - CHECKSUM_BYTES;
-    cells > 0 && !ends_free
+/// Whether zeros have taken the start of one of a leaf's cells, which fill a page from its end. No cell begins with a
+/// zero, since that is its size. Zeros inside a cell prove nothing: a blob may end so.
+fn has_lost_a_cell(page: &[u8]) -> bool {
+    let number = |it: &[u8]| usize::from(u16::from_be_bytes([it[0], it[1]]));
+    let mut starts = page[LEAF_HEADER_BYTES..]
+        .chunks_exact(2)
+        .take(number(&page[3..]));
+    LEAF_KINDS.contains(&page[0]) && starts.any(|it| page.get(number(it)) == Some(&0))
 }
 
 fn stamp(page: &mut [u8], offset: u64) {
