@@ -401,6 +401,22 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         newStore(relay),
       ));
 
+    test("an edit that misses a row entered again is restored only onto the present rows", () =>
+      returns(["CannotRestore", [{ qty: 7 }]], async ({ ada, bo, nameOf }) => {
+        await bo.sync();
+        await bo.setOnline(false);
+        const { write } = await bo.execute("UPDATE supply SET qty = 7");
+        const [row] = await ada.query("SELECT * FROM supply");
+        await ada.execute("DELETE FROM supply");
+        await ada.execute(`INSERT INTO supply VALUES (${Object.keys(row).fill("?")})`, Object.values(row));
+        await ada.sync();
+        await bo.setOnline(true);
+        await bo.sync();
+        const refusal = await nameOf(bo.restoreConflicts(write));
+        await bo.verdict(await bo.restoreConflicts(write, { ontoPresentRows: true }));
+        return [refusal, await bo.query("SELECT qty FROM supply")];
+      }));
+
     test("one device undoes another's delete, once", () =>
       returns([0, [{ nurse: "Ada" }], "NothingToUndo"], async ({ ada, bo, nameOf }) => {
         await ada.execute("INSERT INTO claim (shift, nurse) VALUES ('Monday', 'Ada')");
