@@ -58,3 +58,35 @@ P12 now states the guide's rule. That is no fix, and its script still fails.
 
 So a device that catches up applies 44% fewer writes a second. The cause was not traced. At 61ec1863 the same comparison gave 10,493 and 10,360.
 Single runs on a busy machine gave a386bceb 7,992 and 60cfc9a0 8,263, so it probably lies between 61ec1863 and a386bceb.
+
+## Format 9
+
+Two testers, both models, attacked each redesign around the time that it landed. One used the real programs. The other wrote the generated checks of [row identity](checking-row-identity.md).
+
+| part | tried | finds | fixed | open |
+| --- | --- | --- | --- | --- |
+| departures and senior paper keys | 22 histories | 4 | 3 | known-40 |
+| page checksums | 83 damaged files, 3 uses of another SQLite | 4 | 3 | known-41, in part |
+| rowid ranges | 28 inserts, compared with plain SQLite | 1 | 0 | in the limits |
+| retries, and the directory's marks | 10 histories | 1 | 0 | an exception to P232 |
+| `--set-aside` | 39 migrations | 1 | 1 | |
+| the return of circles' rows, and forgetting | 8 histories | 0 | | |
+| row identity | generated histories | 4 | 4 | |
+
+**New code caused most of them.** All four finds in keys were leaks that format 8 did not have. The worst let a thief's own paper key become senior at once, so that revoking his phone spared it.
+Three of the four were in `reinstate`, which the simulation's main story never calls. Two more finds called a sound folder damaged, and one of those came from the fix of another find.
+
+**Not attacked:** kills during a reinstatement, a notice that runs out, a custodian's part in either, and all of this on a cluster. Nor were the changes to the drivers, the PostgreSQL copy, backups and mirrors.
+
+**Changed tests.** The first tester read the removed and altered lines of about 150 files of tests, checkers and CI scripts. The rewritten models of rows were read only where they replace older checks.
+A full relay's test no longer bounded connections that make no request, and a new test does. These are still looser than they were:
+
+- No check compares a conflict's `parents` between devices. Three counts of conflicts ignore `MissedCopy`.
+- `retired_keys` accepts a write that is not confirmed in place in each of its cases. `changed_columns` measures a circle's checkpoint only with keys from `uuid7()`, and the form of its blocks only in format 8.
+- The simulation excuses a revoked device's keys with no time limit if the revocation ended a paper key, or left a circle with no member. It does not compare a circle's conflicts on a device whose undo of them is undecided.
+- The promise check lets a retry leave out a value that a later write has set, and does not require that.
+- `./run test` no longer runs the profile that is shipped for native programs.
+
+**Arguments that no design avoids a bug.** Those of [a lost log](what-a-lost-log-must-cost.md#what-no-design-avoids) hold. The one on verdicts covers only a write that no reporting device had read.
+So does the one that a lost write shares its files, since its audience can decrypt it anyway.
+The others show a choice between costs, and their bugs stay listed. A spanning write could stay whole if outsiders kept its sealed parts, and `SELECT *` could fail by name on a table that has lost a column.
