@@ -28,6 +28,8 @@ The options were weighed by argument, and only the last was built. Nothing here 
 The chosen one rewrites history, so every earlier question must keep its answer. A suspended device already gets no wrap. A suspended user stays a member, though, and a revoked one does not: her heir may have acted meanwhile.
 So the roster records her absence, and a member who is added later still accepts the heir's changes.
 
+The first version returned her to all her circles while any one of them waited. An admin could arrange that, and so let her read a circle that had gone on without her. Now each circle decides by its own epochs.
+
 A removal needed no new state. It can be taken back while no epoch has opened since, which the roster already shows. Nothing can have been written in that time.
 A manager who returns is like an heir to the line of signers: she signs no snapshot until another manager appoints her.
 

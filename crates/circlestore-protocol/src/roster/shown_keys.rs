@@ -45,7 +45,11 @@ impl CircleRoster {
 
     /// Where a former member was removed, unless its author stayed and had every key.
     fn unsure_removal(&self, store: &StoreRoster, user: UserId) -> Option<Position> {
-        let removal = self.periods(user).last()?.until?;
+        let removal = (self.periods(user).last()?.until).or(self.left_behind_at(
+            store,
+            user,
+            Rosters::NOW,
+        ))?;
         let is_sure = |remover| {
             let stayed = |it: &crate::Principal| self.has_member(store, it.user, removal);
             store.principal(remover).is_some_and(stayed) && self.has_sent_every_key(store, remover)
@@ -152,17 +156,48 @@ impl Rosters {
             .collect()
     }
 
+    /// Whether taking a revocation back would put another user's device in a circle that has opened an epoch without it.
+    /// A circle leaves behind only whole users. She herself may do it, since she could link a device anyway.
+    fn would_return_to_later_keys(&self, author: DeviceId, revocation: Position) -> bool {
+        let store = &self.store;
+        let user_of = |id| store.principal(id).map(|it| it.user);
+        let owners = BTreeSet::from_iter(
+            store
+                .reinstated_by(revocation)
+                .into_iter()
+                .filter_map(user_of),
+        );
+        // The opening in her own circle may be a thief's, who has ended her paper key.
+        let suspect = (store.provisional_at(revocation))
+            .filter(|it| self.may_be_by_a_thief(it))
+            .map(|it| it.author);
+        let mut others = owners.into_iter().filter(|it| Some(*it) != user_of(author));
+        others.any(|user| {
+            self.circles_of(user, Self::NOW).any(|id| {
+                let circle = &self.circles[&id];
+                circle.record.epochs.opening_before(Self::NOW) > Some(revocation)
+                    && !(suspect == Some(user) && circle.relies_on(store, &[user]))
+            })
+        })
+    }
+
     /// Refuses to settle a revocation too early, or to take a change back once devices may have erased their keys.
-    pub fn check_against_age(&self, roster: &RosterChange, old: Position) -> Result<(), Denial> {
+    pub fn check_against_age(
+        &self,
+        author: DeviceId,
+        roster: &RosterChange,
+        old: Position,
+    ) -> Result<(), Denial> {
         let circle = roster.audience.circle().and_then(|it| self.circle(it));
         match roster.change {
             _ if roster.returned.is_some() => Ok(()),
             Change::Store(StoreChange::Settle(at)) => {
                 require(!self.awaits_keys(at, old), Denial::Stale)
             }
-            Change::Store(StoreChange::Reinstate(at)) => {
-                require(self.awaits_keys(at, old), Rejection::Superseded)
-            }
+            Change::Store(StoreChange::Reinstate(at)) => require(
+                self.awaits_keys(at, old) && !self.would_return_to_later_keys(author, at),
+                Rejection::Superseded,
+            ),
             Change::Circle(CircleChange::Reinstate(_)) => require(
                 !circle.is_some_and(|it| it.is_given_up(&self.store, old)),
                 Rejection::Superseded,

@@ -34,13 +34,16 @@ impl Rosters {
             .filter(|principal| principal.span.holds(position))?;
         match audience {
             Audience::Store => Some(principal.span),
-            Audience::Circle(circle) => Some(
-                self.circle(circle)
-                    .filter(|roster| !roster.is_barred(principal.user, position))?
-                    .period_at(principal.user, position)
-                    .filter(|period| period.from >= principal.keys_since)?
-                    .within(principal.span),
-            ),
+            Audience::Circle(circle) => {
+                let roster =
+                    (self.circle(circle)).filter(|it| !it.is_barred(principal.user, position))?;
+                let period = (roster.period_at(principal.user, position))
+                    .filter(|period| period.from >= principal.keys_since)?;
+                let period = roster.cut_to_revocation(&self.store, principal.user, period);
+                period
+                    .holds(position)
+                    .then(|| period.within(principal.span))
+            }
         }
     }
 

@@ -500,7 +500,7 @@ impl Admission {
         }
         require(!self.ended_proposals.has_outdated(roster), Denial::Stale)?;
         self.rosters().check_before_logging(entry.author, roster)?;
-        (self.rosters()).check_against_age(roster, self.trim_points.calendar.old)?;
+        (self.rosters()).check_against_age(entry.author, roster, self.trim_points.calendar.old)?;
         if let Change::Store(StoreChange::Age(through)) = roster.change {
             require(
                 through <= self.trim_points.calendar.nearly_old(&self.limits),

@@ -37,7 +37,8 @@ pub(super) fn are_needed(batch: &ReceiveBatch<'_>, circle: CircleId) -> Result<b
     let (Some(roster), Some(user)) = (rosters.circle(circle), batch.sync_state.user_of(me)) else {
         return Ok(false);
     };
-    let removal = roster.periods(user).last().and_then(|it| it.until);
+    // A circle that has gone on without a reinstated user does not show that until its next change.
+    let removal = (roster.periods(user).last()).map(|it| it.until.unwrap_or(it.from));
     let is_released = removal.is_some_and(|at| batch.session.has_released(circle.into(), at));
     Ok(!is_released && roster.awaits_keys_without(rosters.store(), user, Position::START))
 }

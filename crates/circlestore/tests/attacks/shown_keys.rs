@@ -241,6 +241,15 @@ fn a_late_reader_agrees_with_what_a_circle_did_while_a_reinstated_manager_was_ou
     office.write(&cleo, "third");
     office.stage.sync(&[&cleo, &ben, &dan]);
     assert_eq!(notes(&dan), ["first", "second", "third"].map(Value::from));
+    // The team has gone on without him, so only its manager lets him in again.
+    assert_eq!(notes(&ben), ["own".into()]);
+    let members = format!(
+        "SELECT count(*) FROM circlestore_members WHERE audience = '{}'",
+        office.team
+    );
+    assert_eq!(column(&cleo, &members), [2.into()]);
+    cleo.add_members(office.team, &[user(&ben)], false).unwrap();
+    office.stage.sync(&[&cleo, &ben]);
     assert_eq!(
         notes(&ben),
         ["first", "own", "second", "third"].map(Value::from)
@@ -360,4 +369,33 @@ fn an_admin_cannot_take_back_her_own_removal_by_another() {
     ada.remove_members(office.team, &[user(&dan)]).unwrap();
     office.stage.sync(&[&ada, &dan]);
     assert_eq!([&ada, &dan].map(|it| open_changes(it).len()), [1, 0]);
+}
+
+#[test]
+fn an_admin_returns_no_user_or_device_to_a_circle_that_has_gone_on_without_it() {
+    for (is_whole_user, adds_at_once) in [(true, false), (true, true), (false, false)] {
+        let (mut office, [ada, ben, cleo, dan]) = office(1);
+        // Dan never syncs, so the revocation stays open.
+        office.stage.circle(&cleo, &[&dan]);
+        let tablet = office.stage.link(&cleo);
+        office.stage.sync(&[&tablet, &ada]);
+        match is_whole_user {
+            true => ada.revoke(&[user(&cleo)], &[]).unwrap(),
+            false => ada.revoke(&[], &[tablet.id()]).unwrap(),
+        };
+        office.stage.sync(&[&ada, &ben]);
+        office.write(&ben, "second");
+        office.stage.sync(&[&ben]);
+        office.answer(&ada, Device::retract_proposal);
+        let expected = if is_whole_user { "in" } else { "revoked" };
+        assert_eq!(office.standing(&tablet), expected);
+        assert_eq!(notes(&tablet), []);
+        office.stage.sync(&[&ben]);
+        if adds_at_once {
+            ben.add_members(office.team, &[user(&cleo)], false).unwrap();
+        }
+        office.write(&ben, "third");
+        let _ = [&ben, &tablet, &ben, &tablet].map(|it| office.standing(it));
+        assert_eq!(notes(&tablet).len(), if adds_at_once { 3 } else { 0 });
+    }
 }

@@ -220,7 +220,8 @@ impl CircleRoster {
         user: UserId,
         position: Position,
     ) -> Option<Waiting> {
-        self.period_at(user, position)?;
+        self.period_at(user, position)
+            .filter(|_| self.left_behind_at(store, user, position).is_none())?;
         if store.has_user(user, position) && self.is_barred(user, position) {
             Some(Waiting::Pass)
         } else if store.has_user(user, position) {
@@ -322,9 +323,11 @@ impl CircleRoster {
         user: UserId,
         position: Position,
     ) -> Option<Period> {
-        let period = self
-            .period_at(user, position)
-            .filter(|_| !self.is_barred(user, position) && !store.was_absent(user, position))?;
+        let period = self.period_at(user, position).filter(|_| {
+            !self.is_barred(user, position)
+                && !store.was_absent(user, position)
+                && self.left_behind_at(store, user, position).is_none()
+        })?;
         store
             .user(user)?
             .cut_to_span(period)
@@ -543,10 +546,11 @@ impl CircleRoster {
                 require(!removals.any(unseen), Rejection::Superseded)?;
                 // A removal that has been forgotten may have been of one of these users.
                 require(*decided_at >= self.forgotten_removal, Rejection::Superseded)?;
-                let is_in = |user| {
+                let is_in = |user: &UserId| {
                     self.members
                         .get(user)
                         .is_some_and(|it| it.already_is(*role, position))
+                        && self.left_behind_at(store, *user, position).is_none()
                 };
                 require(!users.iter().all(is_in), Denial::Unchanged)
             }
@@ -636,6 +640,7 @@ impl CircleRoster {
         author: DeviceId,
         position: Position,
     ) {
+        self.drop_those_left_behind(store, position);
         if let Some(heir) = self.heir(store, position) {
             self.admit(heir, Role::Manager, author, position);
         }

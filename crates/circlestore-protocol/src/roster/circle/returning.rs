@@ -1,4 +1,4 @@
-//! Taking a removal back.
+//! Taking a removal or a revocation back, as far as one circle goes.
 //!
 //! That is possible until a remaining member opens an epoch. Nothing can have been written to the circle until then,
 //! so those who return read only what they could before. They bring the circle's keys themselves.
@@ -61,6 +61,59 @@ impl CircleRoster {
             author: remover,
             users: returning,
         })
+    }
+
+    /// Where a reinstated user had been revoked, if the circle opened an epoch while she was out. She then has no place in
+    /// it, since its members have gone on without her. An admin could otherwise let her read what they have written.
+    pub(in crate::roster) fn left_behind_at(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+        position: Position,
+    ) -> Option<Position> {
+        let absence = self.absence_that_ends(store, user, self.period_at(user, position)?)?;
+        absence.had_ended_by(position).then_some(absence.from)
+    }
+
+    /// A membership period, ended at the revocation if its user has been left behind.
+    pub(in crate::roster) fn cut_to_revocation(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+        period: Period,
+    ) -> Period {
+        let until = self
+            .absence_that_ends(store, user, period)
+            .map(|it| it.from);
+        period.within(Period { until, ..period })
+    }
+
+    fn absence_that_ends(
+        &self,
+        store: &StoreRoster,
+        user: UserId,
+        period: Period,
+    ) -> Option<Period> {
+        store.absences_of(user).iter().copied().find(|absence| {
+            let opened = (absence.until).and_then(|it| self.record.epochs.opening_before(it));
+            period.holds(absence.from) && opened > Some(absence.from)
+        })
+    }
+
+    /// Ends the periods of those who were left behind, before a snapshot can forget the epoch that shows it. Every change
+    /// to the circle begins with this.
+    pub(super) fn drop_those_left_behind(&mut self, store: &StoreRoster, position: Position) {
+        for user in store.reinstated_users() {
+            if self.left_behind_at(store, user, position).is_some() {
+                self.touched.push(user);
+                let membership = self.members.get_or_default(user);
+                membership.end_managing(position);
+                membership.end_read_only(position);
+                if let Some(period) = membership.periods.last_mut() {
+                    period.until = Some(position);
+                }
+            }
+        }
     }
 
     /// The device that removed a user at a position.

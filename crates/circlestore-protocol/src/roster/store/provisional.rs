@@ -104,8 +104,19 @@ impl StoreRoster {
 
     /// Whether a revocation that has since been taken back kept a user out of the store at a position.
     pub(in crate::roster) fn was_absent(&self, user: UserId, position: Position) -> bool {
-        (self.provisionals.absences.get(&user))
-            .is_some_and(|periods| periods.iter().any(|it| it.holds(position)))
+        self.absences_of(user).iter().any(|it| it.holds(position))
+    }
+
+    /// The periods from a user's revocation until it was taken back.
+    pub(in crate::roster) fn absences_of(&self, user: UserId) -> &[Period] {
+        self.provisionals
+            .absences
+            .get(&user)
+            .map_or(&[], Vec::as_slice)
+    }
+
+    pub(in crate::roster) fn reinstated_users(&self) -> impl Iterator<Item = UserId> {
+        self.provisionals.absences.keys().copied()
     }
 
     pub(super) fn decide_settling(&self, revocation: Position) -> Result<(), Denial> {
