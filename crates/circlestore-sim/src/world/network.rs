@@ -239,6 +239,10 @@ impl World {
                     continue;
                 };
                 self.checker.relay_said(phone, &message)?;
+                if let ToDevice::Challenge { .. } | ToDevice::KeepKeys(_) = message {
+                    self.phones[phone].app.has_heard_of_keys =
+                        matches!(message, ToDevice::KeepKeys(_));
+                }
                 self.checker
                     .check_sent_to_revoked(phone, device, opened_at, &message)?;
                 let removal = &mut self.connections[index].removal;

@@ -20,6 +20,8 @@ pub struct App {
     pub screens: Vec<Screen>,
     /// Where the log ended when this process began the latest connection whose greeting it has finished.
     pub greeted_at: u64,
+    /// Whether its present connection has said which keys to keep.
+    pub has_heard_of_keys: bool,
     _subscription: Subscription,
 }
 
@@ -34,6 +36,7 @@ impl App {
             events,
             screens: Vec::new(),
             greeted_at: 0,
+            has_heard_of_keys: false,
             _subscription,
         })
     }

@@ -148,7 +148,13 @@ impl Sender {
         let is_proposal = (submission.entry.roster())
             .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
         let stands = |why: &Rejection| match why {
-            Rejection::NeedsConsent => !is_seconded(context, motion.as_ref()),
+            // Without that, it was for a paper key that had just become senior, which the change now leaves out.
+            Rejection::NeedsConsent => {
+                context
+                    .sync_state
+                    .is_bound_to_consent(context.identity.id())
+                    && !is_seconded(context, motion.as_ref())
+            }
             // Someone who has left is sent none of what has happened in the circle since.
             Rejection::Superseded => matches!(intent, Intent::Reinstate { .. }),
             _ => matches!(
@@ -160,9 +166,8 @@ impl Sender {
             let (state, me) = (context.sync_state, context.identity.id());
             if let Some(motion) = motion.filter(|it| state.rosters.can_suspend(me, it)) {
                 return self.send_change(context, basis, id, &Intent::Propose(motion));
-            } else if why != Rejection::NeedsConsent || state.is_bound_to_consent(me) {
-                return Err(Denial::from(why).into());
             }
+            return Err(Denial::from(why).into());
         }
         if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
             self.note_exposure(id, &submission.wraps)?;
