@@ -65,7 +65,7 @@ Two testers, both models, attacked each redesign around the time that it landed.
 
 | part | tried | finds | fixed | open |
 | --- | --- | --- | --- | --- |
-| departures and senior paper keys | 22 histories | 4 | 3 | known-40 |
+| departures and senior paper keys | 27 histories | 4 | 4 | |
 | page checksums | 83 damaged files, 3 uses of another SQLite | 4 | 3 | known-41, in part |
 | rowid ranges | 28 inserts, compared with plain SQLite | 1 | 0 | in the limits |
 | retries, and the directory's marks | 10 histories | 1 | 0 | an exception to P232 |
@@ -84,6 +84,7 @@ A full relay's test no longer bounded connections that make no request, and a ne
 - No check compares a conflict's `parents` between devices. Three counts of conflicts ignore `MissedCopy`.
 - `retired_keys` accepts a write that is not confirmed in place in each of its cases. `changed_columns` measures a circle's checkpoint only with keys from `uuid7()`, and the form of its blocks only in format 8.
 - The simulation excuses a revoked device's keys with no time limit if the revocation ended a paper key, or left a circle with no member. It does not compare a circle's conflicts on a device whose undo of them is undecided.
+- It accepts the error `Suspended` in any story in which a paper key has been senior.
 - The promise check lets a retry leave out a value that a later write has set, and does not require that.
 - `./run test` no longer runs the profile that is shipped for native programs.
 
