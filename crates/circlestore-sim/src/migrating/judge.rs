@@ -16,9 +16,6 @@ use crate::{
     violation::{Checked, ensure},
 };
 
-/// No client has this id.
-const NO_CLIENT: i64 = -1;
-
 /// A write or a migration that a device has queued.
 pub struct Item {
     pub id: WriteId,
@@ -148,12 +145,11 @@ impl Judge {
             let is_orphaned = (change.parent()).is_some_and(|it| {
                 passed.contains(&Key::Client(it)) && self.model.client_of(key) != Some(it)
             });
-            let action = match change.action {
-                Action::Insert(_) if is_orphaned => Action::Insert(Some(NO_CLIENT)),
-                Action::SetClient(_) if is_orphaned => Action::SetClient(NO_CLIENT),
-                other => other,
+            let change = &if is_orphaned {
+                change.without_its_parent()
+            } else {
+                *change
             };
-            let change = &Change { action, ..*change };
             let is_beaten = match change.action {
                 Action::Insert(_) => self.model.has(key),
                 _ => self.was_claimed_first(item, change),

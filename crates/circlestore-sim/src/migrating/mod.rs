@@ -317,9 +317,12 @@ impl Story {
                 .diary
                 .note(|| format!("{kind} of {}: {outcome:?}", item.id));
             match outcome {
-                Ok(()) if is_lost => changes
-                    .iter()
-                    .for_each(|it| drop(judge.model.apply(it, &item.shape))),
+                Ok(()) if is_lost => {
+                    for change in changes {
+                        let restored = self.as_restored(&device, &judge.shape, change)?;
+                        judge.model.apply(&restored, &item.shape);
+                    }
+                }
                 Ok(()) => {
                     for audience in audiences_of(&device)? {
                         let rows = model::shown(&device, &judge.shape, audience)?;
@@ -341,6 +344,29 @@ impl Story {
             check_rows(MANAGER, &device, judge)?;
         }
         self.stage.settle()
+    }
+
+    /// A restore nulls a reference whose parent's key another row has. Where a key has had several rows, the story of tokens checks which.
+    fn as_restored(&self, device: &Device, shape: &Shape, change: &Change) -> Checked<Change> {
+        let writes = self.items.iter().filter_map(|it| match &it.content {
+            Content::Write(changes) => Some(changes),
+            Content::Migration(_) => None,
+        });
+        let inserts_its_parent = |it: &&Change| {
+            matches!(it.action, Action::Insert(_))
+                && Some(it.key) == change.parent().map(Key::Client)
+        };
+        if writes.flatten().filter(inserts_its_parent).count() < 2 {
+            return Ok(*change);
+        }
+        let sql = format!(
+            "SELECT 1 FROM visit WHERE {} AND client IS NULL",
+            change.key.filter(shape)
+        );
+        Ok(match device.query(&sql, &[])?.rows.is_empty() {
+            true => *change,
+            false => change.without_its_parent(),
+        })
     }
 
     fn judge(&self) -> Checked<Judge> {

@@ -67,6 +67,17 @@ impl Change {
         }
     }
 
+    /// The same, with a client that is not there.
+    pub fn without_its_parent(self) -> Self {
+        const NO_CLIENT: i64 = -1;
+        let action = match self.action {
+            Action::Insert(Some(_)) => Action::Insert(Some(NO_CLIENT)),
+            Action::SetClient(_) => Action::SetClient(NO_CLIENT),
+            other => other,
+        };
+        Self { action, ..self }
+    }
+
     pub fn sql(&self, shape: &Shape) -> String {
         let (number, table) = (self.number, self.key.table());
         let (name, amount) = (table.name(), shape.amount(table));
