@@ -24,6 +24,11 @@ const ONLY_NULLED: &str =
     "SELECT audience FROM circlestore_deletions WHERE position = ? AND audience <> 'store'
     GROUP BY audience HAVING min(change = 'update')";
 
+/// Each column that an undecided write updates, with its row.
+const UNDECIDED: &str = "SELECT change.value ->> 'audience', change.value ->> 'table', change.value -> 'content', cell.key
+    FROM circlestore_outbox AS item, json_each(item.content) AS change, json_each(change.value -> 'content') AS cell
+    WHERE item.kind = 'write' AND item.state IN ('pending', 'saved') AND change.value ->> 'change' = 'update'";
+
 pub fn undo(world: &mut World) -> Checked {
     let Some(phone) = world.any_usable_phone() else {
         return Ok(());
@@ -79,6 +84,7 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
         .checker
         .app_restores(world.phones[phone].device(), position)?;
 
+    let undecided: Vec<[String; 4]> = select(world.phones[phone].device(), UNDECIDED, &[])?;
     let shown_before = catalog.rows_of(world.phones[phone].device())?;
     match world.use_app(phone, |device| device.undo_delete(id, None))? {
         Some(Ok(undone)) => {
@@ -155,9 +161,19 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                         .tables
                         .iter()
                         .filter(|it| it.name == row.table)
-                        .flat_map(|table| {
-                            table.columns.iter().map(|it| table.is_in_a_reference(it))
-                        });
+                        .flat_map(|table| table.columns.iter().map(move |it| (table, it)));
+                    // The log does not have a reference that the device itself has set since.
+                    let is_set_since = |column: &str| {
+                        undecided.iter().any(|[audience, table, content, name]| {
+                            (audience, table, &**name)
+                                == (&row.audience.to_string(), &row.table, column)
+                                && row.has_key_of(content)
+                        })
+                    };
+                    let references = references.map(|(table, it)| {
+                        table.is_in_a_reference(it)
+                            && !(remainder.is_some() && is_set_since(&it.name))
+                    });
                     let is_back = match &remainder {
                         None => {
                             is.is_some_and(|is| was.is_some() || is_as_it_was(is, &row, references))
