@@ -309,7 +309,7 @@ class Migrations(RelayCase):
         self.assertEqual(self.ada.execute("SELECT unit FROM dose").fetchall(), [(None,)])
 
     def test_no_statement_of_a_migration_singles_out_a_circles_row(self):
-        self.commit("CREATE UNIQUE INDEX one ON note (circle, body)")
+        self.commit("CREATE UNIQUE INDEX one ON note (circle, body) /* sets aside: rows */")
         for rest, values in (
             ("'fall' WHERE body = 'Rosa'", []),
             ("CASE id WHEN 'a' THEN 'fall' END", []),

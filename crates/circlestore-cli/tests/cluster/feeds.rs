@@ -243,7 +243,8 @@ fn through_a_load(target: &Target) {
     for _ in 0..3 {
         agency.write(
             "WITH RECURSIVE n (i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM n WHERE i < 3000)
-             REPLACE INTO item SELECT i, hex(randomblob(75)) FROM n",
+             INSERT INTO item SELECT i, hex(randomblob(75)) FROM n WHERE true
+             ON CONFLICT DO UPDATE SET body = excluded.body",
         );
     }
     eventually("the log is trimmed", || {

@@ -301,6 +301,9 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Where this device stands, read with no network. */
     suspend fun status(): Status = dispatched { core.status() }
 
+    /** A time by which this device had all that a relay had saved, in ms since 1970. Null if it never has. */
+    suspend fun syncedAt(): Long? = dispatched { core.syncedAt()?.toLong() }
+
     /** Asks a relay who changed an audience's rows, a [table]'s or one row, as far as this device has synced. */
     suspend fun log(
         table: String? = null,
