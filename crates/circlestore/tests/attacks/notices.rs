@@ -75,7 +75,7 @@ fn nor_while_its_notice_keeps_being_refused() {
 }
 
 #[test]
-fn and_such_a_notice_holds_up_no_revocation() {
+fn nor_when_such_a_notice_gives_way_to_a_revocation() {
     let (mut ward, [ben, _], _) = with_a_doomed_invite();
     ward.stage.sync(&[&ben]);
     let laptop = ward.stage.link(&ben);
@@ -86,22 +86,8 @@ fn and_such_a_notice_holds_up_no_revocation() {
         .follow(&ben, 400, |_, sent| _ = spoil_notices(sent));
     assert_eq!(
         [denied, allowed].map(|it| outcome(&ben, it)),
-        ["pending", "applied"]
+        ["unknown DeviceCopied", "applied"]
     );
-    ward.stage.sync(&[&ben]);
-    assert_eq!(outcome(&ben, denied), "rejected NotPermitted");
-}
-
-#[test]
-fn a_denied_revocation_does_not_give_way_to_itself() {
-    let (mut ward, [ben, _], _) = with_a_doomed_invite();
-    ward.stage.sync(&[&ben]);
-    let denied = ben.revoke(&[ward.stage.ada.user().unwrap()], &[]).unwrap();
-    ward.stage
-        .follow(&ben, 400, |_, sent| _ = spoil_notices(sent));
-    assert_eq!(outcome(&ben, denied), "pending");
-    ward.stage.sync(&[&ben]);
-    assert_eq!(outcome(&ben, denied), "rejected NotPermitted");
 }
 
 #[test]

@@ -67,7 +67,7 @@ pub(super) fn send_notice(
     denial: Denial,
 ) -> Result<bool> {
     let rejection = rejection_for(denial);
-    if gives_way_to_a_removal(syncer, id)? || !is_notice_due(syncer, id, rejection)? {
+    if gives_way_to_a_removal(syncer)? || !is_notice_due(syncer, id, rejection)? {
         return Ok(false);
     }
     let part = (syncer.device.lock()).read(|it| {
@@ -88,14 +88,9 @@ pub(super) fn send_notice(
     Ok(true)
 }
 
-/// No removal may wait for a notice that cannot be logged. One that is itself to be rejected holds up only the others.
-fn gives_way_to_a_removal(syncer: &Syncer, rejected: WriteId) -> Result<bool> {
-    let has_one = |it: &mut Database| {
-        Ok(it
-            .outbox()
-            .pending(Lane::Urgent, 0)
-            .any(|it| it.id != rejected))
-    };
+/// No removal may wait for a notice that cannot be logged.
+fn gives_way_to_a_removal(syncer: &Syncer) -> Result<bool> {
+    let has_one = |it: &mut Database| Ok(it.outbox().pending(Lane::Urgent, 0).next().is_some());
     Ok(syncer.session.sender.pipeline.is_stalled() && syncer.device.lock().read(has_one)?)
 }
 
@@ -106,7 +101,7 @@ pub(super) fn reject(syncer: &mut Syncer, id: WriteId, denial: Denial) -> Result
         return syncer.transact_with(Durability::Durable, |batch| finish_unchanged(batch, id));
     };
     // Without its notice a backup could still send it, so it is not shown as rejected.
-    if gives_way_to_a_removal(syncer, id)? && is_notice_due(syncer, id, Some(rejection))? {
+    if gives_way_to_a_removal(syncer)? && is_notice_due(syncer, id, Some(rejection))? {
         return syncer.transact_with(Durability::Durable, |batch| batch.give_up(id));
     }
     // No log can give a rejection again: undone by a power cut, the item would be tried anew,
