@@ -376,13 +376,15 @@ pub fn reinstate_everyone(world: &mut World) -> Checked {
         let (members, id) = (&world.checker.members, world.phones[phone].device().id());
         let is_on_hold = (members.owner(id))
             .is_some_and(|it| members.holds.has(circlestore::Audience::Store, it));
-        world.phones[phone].is_usable()
+        !world.phones[phone].has_ended
             && members.is_admin(id)
             && !members.consent.is_suspended(id)
             && !is_on_hold
     };
     while let Some(proposal) = suspension(world) {
-        let admin = (world.any_phone(may))
+        // The only one may have just used a senior paper key, and be unable to load until the chunks are back.
+        let admin = (world.any_phone(|world, it| world.phones[it].is_usable() && may(world, it)))
+            .or_else(|| world.any_phone(may))
             .ok_or_else(|| violation!(Liveness, "no admin is left to reinstate"))?;
         queue(world, admin, "reinstate", false, |it| {
             it.retract_proposal(proposal)
