@@ -185,6 +185,36 @@ fn a_local_row_whose_check_no_longer_holds_does_not_stop_a_purge() {
 }
 
 #[test]
+fn a_sync_finishes_its_purge_although_a_short_read_overlaps_it() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, crate::NOTES);
+    let ben = ada.invite("ben");
+    let circle = ada.circle("team", &["ben"]);
+    ada.write(&crate::note(&circle, "warfarin"));
+    ada.sync();
+    ben.sync();
+    ada.change(&["circle", "remove", "team", "ben"]);
+    let [reader, watcher] =
+        [(); 2].map(|()| rusqlite::Connection::open(ben.folder.join("circlestore.db")).unwrap());
+    reader.execute_batch("BEGIN; SELECT * FROM note").unwrap();
+    std::thread::scope(|scope| {
+        let syncing = scope.spawn(|| ben.sync());
+        // The list of tables is empty once only the write-ahead log is left.
+        let scrubbed = "SELECT count(*) FROM circlestore__meta WHERE name = 'tables to scrub' AND value = x'00'";
+        while watcher.query_one(scrubbed, [], |it| it.get(0)) != Ok(1) {
+            assert!(
+                !syncing.is_finished() || watcher.query_one(scrubbed, [], |it| it.get(0)) == Ok(1)
+            );
+            std::thread::sleep(std::time::Duration::from_millis(5));
+        }
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        reader.execute_batch("ROLLBACK").unwrap();
+    });
+    assert!(!ben.has_on_disk("warfarin"));
+}
+
+#[test]
 fn a_follower_finishes_a_purge_that_a_reader_has_put_off() {
     let site = Site::new();
     let relay = site.relay();
