@@ -37,6 +37,19 @@ Refusing always would shut out providers that replicate the disk, and trials on 
 A relay on loopback founds a mirror in any empty place. It doubted that place only until its first store was created. After that, devices of the true mirror's stores heard `UnknownStore`, which lets a founder start her store anew.
 The place now keeps a mark of how it was founded, and the doubt lasts until `create-mirror`. Requiring that command on loopback too would be simpler, but would stop every trial and test that follows the released manual.
 
+## A proxy in front of a relay on loopback
+
+Such a relay needed no mirror, and let anyone create stores. The evidence is the name that a device dials: with no `--name`, a greeting counts only if it was signed for the request's `Host`.
+So a relay that is not set up for real users refuses every `Host` that another machine would dial, and no honest device gets through a proxy until the operator gives `--name`. That flag in turn asks for a mirror, and ends the default that anyone may create stores.
+
+Forwarding headers would add nothing, since a proxy that rewrites `Host` already fails every greeting. A stranger who writes `localhost` there, through a TCP proxy, sends the very bytes of a local device. She can create a store, on a relay that no real user can use.
+
+## A folder from before version 7
+
+It has no marker, so an original and an old copy of it can have the same bytes. Files' times do not help: they say "copied" of a folder that was moved whole, and "original" of one that was overwritten with older files.
+A relay for real users with no mirror therefore asks, by failing as `BackupMayBeOld`. Stopping the stores would need an admin for every upgrade, and could not be taken back. `move` stops them, as it does for any copy.
+A trial on loopback still serves it, since old folders must open there with no flag.
+
 ## Warnings that stay
 
 | warning | why |
@@ -44,7 +57,6 @@ The place now keeps a mark of how it was founded, and the doubt lasts until `cre
 | Run one relay for each mirror. | The later relay already fences the earlier one, which acknowledges nothing more. Two supervisors cost time, and refusing the second start would also refuse a takeover from a hung machine. |
 | Never start from a disk's snapshot. | With a mirror the relay heals, and without one [it cannot tell](what-a-lost-log-must-cost.md). Real users get that risk only by `--no-mirror` or `--mirror-lag`, and neither is a default. |
 | Do not restart a second machine. | Its nodes wait at the gate until the third is back, so this costs time and no data. A reboot or a supervisor does not ask the tool, so a refusal would not prevent it. |
-| Behind a proxy, set `--name`, limit who creates stores, and shorten the heartbeat. | A relay on loopback cannot tell a public proxy from a developer's own, and `--dev` would add a flag to the quick start. **This one can still lose data,** since such a relay needs no mirror until it has a name or a token. |
 | Set quotas and limits on connections. | A full disk leaves writes `pending`, and loses none. Users already have daily budgets, and any default quota would stop some honest store. |
 | Keep taking backups. | A mirror covers the loss of a disk, and a backup the operator's own `stores delete --yes` or the loss of both copies. History in the mirror would keep what trimming and deleting promise to erase. |
 | A desktop's folder is in the clear. | It is readable only by its owner, and a key must come from outside it, which the quick start has no place for. A key from the system's keyring would do on desktops, and is not done. |

@@ -23,7 +23,7 @@ The *survivors* are the relay and the devices that connect before some decision 
 
 By 1 the second history is possible, and the survivors hold the same in both. By 4, in the first Ben can write and Cleo can read his write. So she can in the second, until Ada's device connects.
 
-This does not cover a plain copy of the folder, which differs from the original. The relay notices those, except from version 6, which is [below](#avoidable-and-not-done).
+This does not cover a plain copy of the folder, which differs from the original. The relay notices those, and [asks](operators-warnings.md#a-folder-from-before-version-7) about one from before version 7.
 
 ### A write that no survivor had read can change its order and its verdict (K6)
 
@@ -67,7 +67,6 @@ A relay for real users asks, by `create-mirror`. One on loopback starts, because
 
 | symptom | page | avoidable by | what that costs |
 | --- | --- | --- | --- |
-| A copy of a version 6 folder is served. | K5 | Stopping the stores of every folder that has no marker. | Every upgrade from version 5 or 6 needs a flag or an admin's `restart`. |
 | Only the founder's device can resume a store that is newer than the backup. | restore-10 | Every device keeping the roster from its first entry or snapshot. | Each newcomer stores changes from before her join. |
 | A circle stays closed when no member's rows are usable. | resume-2 | Letting a manager resume it empty, and write the listed rows back. | A resume that drops writes which the log has. Rows that nobody has are gone in any design. |
 | The store stays closed when its only source is lost. | K34 | Logging a returned snapshot only after the source's checkpoint. | The changes that follow it move. Restoring again opens the store today. |
@@ -82,4 +81,4 @@ A relay for real users asks, by `create-mirror`. One on loopback starts, because
 | A file is shared with an audience in which its write had lost. | manual-10 | A conflict's record listing its copied files. | A change to the digest and to checkpoints. |
 | A copy's write ends as `unknown`. | L16 | Checkpoints carrying the ids of each author's writes since the backup. | [Megabytes in each](listed-writes.md#options). |
 
-Each of these but the first is a new mechanism in resuming, which has had 168 bugs. A [mirror](../docs/operating/mirror.md) avoids them all.
+Each of these is a new mechanism in resuming, which has had 168 bugs. A [mirror](../docs/operating/mirror.md) avoids them all.

@@ -15,7 +15,7 @@ def needs_a_second_copy(servers: Servers) -> bool:
     servers.start_postgres()
     if not within(120, lambda: lone.poll() is not None) or "BadCluster" not in said.read_text():
         return False
-    relay = servers.start_relay_and_store(servers.postgres_port, REAL, "--no-mirror")
+    relay = servers.start_relay_and_store(servers.postgres_port, REAL, "--no-mirror", "--allow-create=anyone")
     servers.write()
     return servers.device("sync") and relay.poll() is None
 

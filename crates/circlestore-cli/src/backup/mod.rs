@@ -175,7 +175,7 @@ pub fn move_to_cluster(
         };
         if !old.is_empty() {
             tracing::warn!(
-                "the folder is a copy, and --nothing-lost was not given, so its stores wait for `circlestore restart`"
+                "the folder may be a copy, and --nothing-lost was not given, so its stores wait for `circlestore restart`"
             );
         }
         let destination = Destination::Cluster(cluster.clone());

@@ -202,6 +202,33 @@ fn a_greeting_that_was_meant_for_another_relay_is_refused_and_one_through_a_prox
 }
 
 #[test]
+fn a_proxy_makes_no_relay_public_until_it_has_a_name_and_then_strangers_create_no_store() {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let upgrades = |relay: &Relay, host: &str| {
+        let mut request = relay.url.as_str().into_client_request().unwrap();
+        request.headers_mut().insert("Host", host.parse().unwrap());
+        tungstenite::client(request, TcpStream::connect(relay.address).unwrap()).is_ok()
+    };
+    for host in ["localhost:9", "[::1]", "app.localhost", "10.0.2.2:7420"] {
+        assert!(upgrades(&relay, host), "{host}");
+    }
+    let public = ["relay.example", "192.168.1.5:80", "localhost.example"];
+    for host in public {
+        assert!(!upgrades(&relay, host), "{host}");
+    }
+    relay.stop();
+    let names = format!("relay.example,{}", relay.address);
+    let relay = relay.with(&["--name", &names, "--no-mirror"]).started();
+    assert!(upgrades(&relay, public[0]));
+    let schema = site.file("schema.sql", NOTES);
+    let init = [
+        "init", "--relay", &relay.url, "--schema", &schema, "--user", "ada",
+    ];
+    assert_eq!(site.device("ada").error(&init), "MayNotCreate");
+}
+
+#[test]
 fn a_relay_that_has_been_told_its_names_believes_no_header() {
     let site = Site::new();
     let mut relay = site.relay();

@@ -356,6 +356,24 @@ fn an_old_backup_that_is_used_as_a_relays_folder_takes_no_write() {
     }
 }
 
+#[test]
+fn a_relay_for_real_users_serves_a_folder_that_may_be_an_old_copy_only_on_its_operators_word() {
+    for version in [5, 6] {
+        let (site, facts) = unpack(version);
+        let mut relay =
+            Relay::new(site.path("relay")).with(&["--allow-create=nobody", "--no-mirror"]);
+        // The first try has converted the log, which must not make it pass for an original.
+        for _ in 0..2 {
+            assert_eq!(relay.try_start(), Err("BackupMayBeOld".into()));
+        }
+        relay.flags.push("--nothing-lost".into());
+        relay.start();
+        relay.stop();
+        relay.flags.pop();
+        carry_on(&site, &facts, &relay.started());
+    }
+}
+
 /// Earlier versions kept no record of the mirrors that a folder has left.
 #[test]
 fn an_old_relay_that_still_has_the_flag_with_which_it_left_a_mirror_starts() {

@@ -74,7 +74,7 @@ pub struct Config {
         arg(long, value_name = "FILE", requires = "tls_cert")
     )]
     pub tls_key: Option<PathBuf>,
-    /// Who may create stores; by default anyone on a loopback address, and otherwise nobody
+    /// Who may create stores; by default anyone if its address and its names are loopback ones, and otherwise nobody
     #[cfg_attr(
         feature = "clap",
         arg(long, value_name = "WHO", conflicts_with = "create_token_file")
@@ -95,10 +95,13 @@ pub struct Config {
 impl Config {
     /// Whether other machines can reach the relay, or it is set up as one behind a proxy would be.
     pub fn is_for_real_users(&self) -> bool {
-        !self.listen.ip().is_loopback()
-            || self.names.iter().any(|name| !name.is_loopback())
+        self.is_public()
             || self.create_token_file.is_some()
             || self.allow_create == Some(AllowCreate::Nobody)
+    }
+
+    fn is_public(&self) -> bool {
+        !self.listen.ip().is_loopback() || self.names.iter().any(|name| !name.is_loopback())
     }
 
     /// A relay without TLS, and with the default limits.
@@ -126,13 +129,14 @@ impl Config {
                 read_token(path).map_err(|error| StartError::Token(path.clone(), error))?,
             ),
             (None, Some(AllowCreate::Anyone)) => Creation::Anyone,
-            (None, None) if self.listen.ip().is_loopback() => Creation::Anyone,
+            (None, None) if !self.is_public() => Creation::Anyone,
             (None, _) => Creation::Nobody,
         })
     }
 
     pub(super) fn tls(&self) -> Result<Renewable<Tls>, StartError> {
         let (names, files) = (self.names.clone(), self.tls_files()?);
+        let is_a_trial = !self.is_for_real_users();
         let parse = move |files: &[Vec<u8>]| {
             let (acceptor, certificate) = match files {
                 [chain, key] => Some((
@@ -142,7 +146,7 @@ impl Config {
                 _ => None,
             }
             .unzip();
-            let names = OwnNames::new(names.clone(), certificate);
+            let names = OwnNames::new(names.clone(), certificate).only_local_if(is_a_trial);
             Ok(Tls { acceptor, names })
         };
         Renewable::read(files, parse).map_err(StartError::Tls)

@@ -17,7 +17,10 @@ use hyper::{
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 
-use super::{names::RequestedName, places::Place};
+use super::{
+    names::{OwnNames, RequestedName},
+    places::Place,
+};
 use crate::{
     Hub,
     checkpoints::{ChunkAnswer, answer_grant},
@@ -36,6 +39,7 @@ type Response = hyper::Response<Full<Bytes>>;
 pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     stream: S,
     hub: &Hub,
+    names: &OwnNames,
     admit: impl Fn() -> Option<Place> + Sync,
 ) -> io::Result<Option<(S, RequestedName, Place)>> {
     let upgraded = OnceLock::new();
@@ -44,7 +48,7 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
         upgraded.set((name, place)).ok()
     };
     let service = service_fn(|request| {
-        let response = route(request, hub, &begin_session);
+        let response = route(request, hub, names, &begin_session);
         Box::pin(async { Ok::<_, Infallible>(response.await) })
     });
     let ended = http1::Builder::new()
@@ -69,6 +73,7 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
 async fn route(
     request: HttpRequest,
     hub: &Hub,
+    names: &OwnNames,
     begin_session: impl Fn(RequestedName) -> Option<()>,
 ) -> Response {
     if let Some(path) = ChunkPath::parse(request.uri().path()) {
@@ -87,7 +92,12 @@ async fn route(
     // On any path, since a proxy may keep the prefix that it routes by.
     if let Some(response) = upgrade(&request) {
         let host = request.headers().get(header::HOST);
-        if begin_session(RequestedName::of(host.map(HeaderValue::as_bytes))).is_some() {
+        let name = RequestedName::of(host.map(HeaderValue::as_bytes));
+        if !names.allow(&name) {
+            let why = "this relay serves only its own machine, until it is started with --name\n";
+            return last_answer(StatusCode::MISDIRECTED_REQUEST, TEXT, why);
+        }
+        if begin_session(name).is_some() {
             return response;
         }
         hub.context().metrics().turned_away.inc();

@@ -182,7 +182,7 @@ impl Listener {
         names: &OwnNames,
     ) -> io::Result<()> {
         let admit = || self.sessions.take(occupant);
-        let answering = http::answer(stream, &self.hub, admit);
+        let answering = http::answer(stream, &self.hub, names, admit);
         if let Some((stream, request, _place)) = Box::pin(answering).await? {
             let caller = &occupant.caller;
             let is_own_url = |url: &str| names.include(url, &request, peer);

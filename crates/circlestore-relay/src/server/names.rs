@@ -12,8 +12,15 @@
 //!    proxy is.
 //!
 //! Headers such as `X-Forwarded-Host` never count. Most proxies pass on what their client put there.
+//!
+//! A relay that is not set up for real users needs no mirror, and lets anyone create stores. A request for a name by
+//! which other machines could reach it shows that a proxy has made it public, so it refuses those.
 
-use std::{net::IpAddr, str::FromStr, sync::Once};
+use std::{
+    net::{IpAddr, Ipv4Addr},
+    str::FromStr,
+    sync::Once,
+};
 
 use tokio_rustls::rustls::{
     client::verify_server_name,
@@ -21,6 +28,9 @@ use tokio_rustls::rustls::{
     server::ParsedCertificate,
 };
 use url::{Host, Url};
+
+/// The address by which Android's emulator reaches the loopback address of the machine that it runs on.
+const EMULATORS_HOST: Ipv4Addr = Ipv4Addr::new(10, 0, 2, 2);
 
 /// A host by which devices reach a relay, with a port if only that port is meant.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -59,6 +69,16 @@ impl RelayName {
         }
     }
 
+    /// Whether only a developer's own machine would dial it. RFC 6761 keeps these domains out of the public DNS.
+    fn is_for_trials(&self) -> bool {
+        self.is_loopback()
+            || match &self.host {
+                Host::Domain(name) => name.ends_with(".localhost") || name.ends_with(".test"),
+                Host::Ipv4(address) => address.is_unspecified() || *address == EMULATORS_HOST,
+                Host::Ipv6(address) => address.is_unspecified(),
+            }
+    }
+
     fn covers(&self, url: &Url) -> bool {
         url.host().is_some_and(|host| host == self.host)
             && self
@@ -81,7 +101,9 @@ impl RequestedName {
 pub(super) struct OwnNames {
     given: Vec<RelayName>,
     certificate: Option<CertificateDer<'static>>,
+    is_only_local: bool,
     warning: Once,
+    refusal: Once,
 }
 
 impl OwnNames {
@@ -89,8 +111,31 @@ impl OwnNames {
         Self {
             given,
             certificate,
+            is_only_local: false,
             warning: Once::new(),
+            refusal: Once::new(),
         }
+    }
+
+    pub fn only_local_if(self, is_only_local: bool) -> Self {
+        Self {
+            is_only_local,
+            ..self
+        }
+    }
+
+    /// Whether a request for this name may begin a session at all. No greeting matches a request that has none.
+    pub fn allow(&self, request: &RequestedName) -> bool {
+        let is_allowed =
+            !self.is_only_local || request.0.as_ref().is_none_or(RelayName::is_for_trials);
+        if !is_allowed {
+            self.refusal.call_once(|| {
+                tracing::error!(
+                    "a device was refused, since it dialled a name beyond this machine; give that name as --name"
+                );
+            });
+        }
+        is_allowed
     }
 
     /// Whether a device that dialled `url` meant this relay, which `peer` has reached with

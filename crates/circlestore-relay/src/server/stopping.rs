@@ -24,6 +24,12 @@ pub(super) async fn stop_if_copied(embedded: &Embedded, config: &Config) -> Resu
         tracing::warn!(
             "the folder is trusted to lack nothing; leave --nothing-lost out of later starts"
         );
+    } else if provenance == Provenance::Unmarked && config.is_for_real_users() {
+        // Most such folders are originals that are being upgraded. A stop could not be taken back, so it asks.
+        return match embedded.has_mirror()? {
+            true => Ok(()),
+            false => Err(OpenError::Unmarked(config.data.clone())),
+        };
     } else if provenance == Provenance::Unmarked {
         let backups = stores_as_copied(embedded).await.map_err(unusable)?;
         stop_each(engine, backups).await.map_err(unusable)?;
@@ -40,12 +46,11 @@ pub(super) async fn stop_if_copied(embedded: &Embedded, config: &Config) -> Resu
 }
 
 impl Embedded {
-    /// The stores that a relay would stop if it were started on this folder, because that may be an old copy.
+    /// The stores that may lack the ends of their logs, because the folder cannot prove that it is no old copy.
     pub async fn stores_that_may_be_old(&self) -> Result<Vec<StoreId>, EngineError> {
         match self.provenance() {
             Provenance::Original => Ok(Vec::new()),
-            Provenance::Unmarked => stores_as_copied(self).await,
-            Provenance::Copy => self.stores().await,
+            Provenance::Unmarked | Provenance::Copy => self.stores().await,
         }
     }
 }

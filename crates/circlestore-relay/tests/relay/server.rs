@@ -218,7 +218,7 @@ async fn usual_health_checks_kept_prefixes_and_large_cookies_get_through() {
     }
     let cookie = "c".repeat(40_000);
     let upgrade = format!(
-        "GET /sync/ HTTP/1.1\r\nHost: relay\r\nCookie: {cookie}\r\nConnection: Upgrade\r\n\
+        "GET /sync/ HTTP/1.1\r\nHost: localhost\r\nCookie: {cookie}\r\nConnection: Upgrade\r\n\
          Upgrade: websocket\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: a\r\n\r\n"
     );
     let mut stream = TcpStream::connect(relay.local_addr()).await.unwrap();

@@ -88,6 +88,12 @@ pub enum OpenError {
          --nothing-lost, or stop the relays or suspend the store, and back up again"
     )]
     CopiedInUse(PathBuf, StoreId),
+    /// It was left by a version in which a copy looks like the original.
+    #[error(
+        "{0} is from before version 7, so nothing shows whether it is an old copy. If it is the last relay's folder, as it was \
+         when that ended, start once with --nothing-lost; otherwise `circlestore restore` from it"
+    )]
+    Unmarked(PathBuf),
     /// It was written by an earlier or a later version.
     #[error("the log in {0} has format {1}, which this version cannot read; {advice}", advice = advice_on_format(*.1))]
     UnknownFormat(PathBuf, i64),
@@ -105,7 +111,7 @@ impl OpenError {
             Self::Empty(_) => "NoLog",
             Self::Retired(_) | Self::Moving(_) => "FolderRetired",
             Self::Mirrored(..) => "FolderMirrored",
-            Self::CopiedInUse(..) => "BackupMayBeOld",
+            Self::CopiedInUse(..) | Self::Unmarked(_) => "BackupMayBeOld",
             Self::UnknownFormat(..) => "UnknownFormat",
             Self::Unusable(_, EngineError::Full) => "DiskFull",
             Self::Unusable(_, EngineError::Corrupt(_)) => "LogDamaged",

@@ -63,7 +63,7 @@ impl Mirrored {
         let local = Embedded::open_any(&folder)?;
         let cursor = cursor_of(&local)?.unwrap_or(before);
         let may_be_behind = mirrors_end.map_or(!is_latest, |end| end > cursor.link.number);
-        let is_a_copy = local.provenance() == crate::engine::Provenance::Copy;
+        let is_a_copy = local.provenance() != crate::engine::Provenance::Original;
         if !is_level && (cursor.has_healed || may_be_behind || is_a_copy) {
             let stopped = stop_stores(std::sync::Arc::new(local.clone())).await;
             stopped.map_err(|error| local.unusable(error))?;

@@ -129,7 +129,7 @@ impl Mirrored {
                 return Err(error);
             }
         };
-        claimed.cursor.has_healed |= local.provenance() == super::Provenance::Copy;
+        claimed.cursor.has_healed |= local.provenance() != super::Provenance::Original;
         let folder = local.clone();
         let may_lack_its_end = claimed.cursor.may_lack_its_end();
         // The relay before this one answers readers until its lease has run out.
