@@ -13,7 +13,8 @@ ANSWERS: dict[str, tuple[int, object]] = {
     "an admin suspends a second admin": (153, ["rejected", "NeedsConsent"]),
     "the three admins sync once the third has stepped in": (153, ["Suspended", None, None]),
     "a suspended admin's rows by her early paper key": (153, ["after the theft"]),
-    "the thief syncs once her victim is back": (153, "Suspended"),
+    "the thief is shut out once her victim is back, and has a later write": (153, [True, False]),
+    "a thief who is an admin for less than a retention is revoked": (240, True),
     "memberships in which a store and its directory differ": (154, []),
     "users in which a store and its directory differ": (154, []),
     "what a repeated directory changes": (154, []),
@@ -88,7 +89,15 @@ class HostedStore(DefaultStore):
         self.sync(back)
         self.note("a suspended admin's rows by her early paper key", self.labels(back))
         self.decide(back, "revoke", "--device", stolen)
-        self.note("the thief syncs once her victim is back", ben.insist("sync").get("error"))
+        self.write(back, "store", "after her return")
+        self.sync(back)
+        reply = ben.insist("sync")
+        is_revoked = reply.get("revoked") is True
+        has_later = any(b"after her return" in it.read_bytes() for it in ben.folder.glob("*") if it.is_file())
+        self.note("the thief is shut out once her victim is back, and has a later write", [is_revoked or reply.get("error") == "Suspended", has_later])
+        # Her key is senior, so it revokes a new admin outright. With a short retention he may be established, and is then only suspended.
+        if self.run.retention == "7d":
+            self.note("a thief who is an admin for less than a retention is revoked", is_revoked)
 
     def follow_a_directory(self) -> None:
         """Ada applies three days' files, and most runs are killed. Ben sees what has come of it."""

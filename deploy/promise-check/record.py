@@ -584,7 +584,7 @@ class Run:
 
     def go(self):
         retention = self.dice.choice(["10s", "10s", "10s", "20s", "7d"])
-        retention = "8s" if self.is_trimmed or self.plays_scenes else "7d" if self.control or self.restores else "8s" if self.storm else retention
+        self.retention = retention = "8s" if self.is_trimmed or self.plays_scenes else "7d" if self.control or self.restores else "8s" if self.storm else retention
         flags = ["--retention", retention, "--least-saving-bytes", self.dice.choice([1, 1, 30000]), "--write-cost-bytes", self.dice.choice([300, 3000])]
         self.loss_window = 30_000_000 if self.plays_scenes else self.dice.choice([30_000_000] * 3 + [300])
         self.note("settings", mirror=self.has_mirror, dismisses=self.dismisses, custodian=self.has_custodian, loss_window=self.loss_window, seed=self.seed, seconds=self.seconds, embedded=self.is_embedded, flags=flags, wall=time.time() - self.now())
