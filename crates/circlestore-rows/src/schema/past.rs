@@ -38,6 +38,11 @@ impl Past {
         self.names.iter().map(|(_, name)| name.as_str())
     }
 
+    /// The name that it had when it was dropped, if it has been.
+    pub(crate) fn last_name(&self) -> Option<&str> {
+        self.dropped.and(self.former_names().last())
+    }
+
     pub(super) fn rename(&mut self, name: &mut String, to: String, position: Position) {
         self.names.push((position, std::mem::replace(name, to)));
     }

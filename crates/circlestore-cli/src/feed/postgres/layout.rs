@@ -130,12 +130,15 @@ impl Layout {
         widenings: &[Retyping],
     ) -> Result<()> {
         let tables = &batch.tables;
-        // A rebuild with another key makes a new table, which takes the place of the one with its name.
+        // A rebuild with another key makes a new table, which takes the place of the one that last had its name.
         for new in tables {
+            let is_new = self.0.iter().all(|it| it.id != new.id);
             let is_replaced = |old: &&mut CopiedTable| {
-                old.name == name_for(&new.name) && tables.iter().all(|it| it.id != old.id)
+                let heir = tables.iter().find(|it| it.replaces.contains(&old.id));
+                tables.iter().all(|it| it.id != old.id)
+                    && heir.map_or(old.name == name_for(&new.name), |it| it.id == new.id)
             };
-            if self.0.iter().all(|it| it.id != new.id)
+            if is_new
                 && let Some(old) = self.0.iter_mut().find(is_replaced)
                 && !old.is_referenced(server)?
             {
@@ -333,10 +336,13 @@ impl CopiedTable {
         self.columns.append(&mut self.departed_columns);
         let (path, mut kept) = (self.path(server), Vec::new());
         for new in columns {
+            let is_new = self.columns.iter().all(|it| it.id != new.id);
             let is_replaced = |old: &&mut CopiedColumn| {
-                old.name == name_for(&new.name) && columns.iter().all(|it| it.id != old.id)
+                let heir = columns.iter().find(|it| it.replaces.contains(&old.id));
+                columns.iter().all(|it| it.id != old.id)
+                    && heir.map_or(old.name == name_for(&new.name), |it| it.id == new.id)
             };
-            if self.columns.iter().all(|it| it.id != new.id)
+            if is_new
                 && let Some(old) = self.columns.iter_mut().find(is_replaced)
                 && !is_referenced(server, &path, Some(&old.name))?
             {

@@ -21,6 +21,7 @@ fn the_copy_stays_true_in_a_database_that_others_use() {
         tables_that_a_restored_layout_does_not_match_are_copied_again,
         an_index_outlasts_a_new_key_behind_an_unread_migration,
         indexes_outlast_replacements_behind_an_unread_migration,
+        indexes_outlast_replacements_behind_an_unread_rename,
         a_change_of_type_fires_no_trigger_and_stops_at_a_foreign_key,
         columns_are_added_converted_and_widened_in_one_run,
         no_commit_has_half_of_a_write_while_a_circle_reloads,
@@ -194,6 +195,29 @@ fn indexes_outlast_replacements_behind_an_unread_migration(target: &Target) {
              FROM bed, van WHERE id = 2"
         ),
         [r#"{"id": 2, "ward": "w2"}|new|by_ward|by_plate"#]
+    );
+}
+
+fn indexes_outlast_replacements_behind_an_unread_rename(target: &Target) {
+    let agency = Agency::new(
+        "CREATE TABLE bed (id INTEGER PRIMARY KEY, room TEXT); CREATE TABLE car (plate TEXT PRIMARY KEY)",
+        &[],
+    );
+    agency.write("INSERT INTO bed VALUES (1, 'a'); INSERT INTO car VALUES ('old')");
+    target.once(&agency.ben).ok();
+    target.rows("CREATE INDEX by_ward ON bed (room); CREATE INDEX by_plate ON car (plate)");
+    agency.migrate("ALTER TABLE bed RENAME room TO ward; ALTER TABLE car RENAME TO van");
+    agency.migrate(
+        "ALTER TABLE bed DROP ward; ALTER TABLE bed ADD room TEXT; ALTER TABLE bed ADD ward TEXT; UPDATE bed SET ward = 'w';
+         DROP TABLE van; CREATE TABLE van (plate TEXT PRIMARY KEY); INSERT INTO van VALUES ('new')",
+    );
+    target.once(&agency.ben).ok();
+    assert_eq!(
+        target.rows(
+            "SELECT to_jsonb(bed) - 'circlestore_row', plate, pg_get_indexdef(to_regclass('by_ward'), 1, false),
+               to_regclass('by_plate') FROM bed, van"
+        ),
+        [r#"{"id": 1, "room": null, "ward": "w"}|new|ward|by_plate"#]
     );
 }
 

@@ -24,6 +24,9 @@ pub struct FeedTable {
     pub name: String,
     /// All but the generated ones. A table with no primary key has its hidden key here too.
     pub columns: Vec<FeedColumn>,
+    /// The ids of the tables that had its name when they were dropped.
+    #[serde(skip)]
+    pub replaces: Vec<String>,
     number: TableId,
 }
 
@@ -40,6 +43,9 @@ pub struct FeedColumn {
     pub is_key: bool,
     /// What it holds in the rows from before it was added.
     pub earlier_value: Value,
+    /// The ids of the table's columns that had its name when they were dropped.
+    #[serde(skip)]
+    pub replaces: Vec<String>,
     number: ColumnId,
 }
 
@@ -102,6 +108,25 @@ impl Description {
     pub fn decode(bytes: &[u8]) -> Result<Self> {
         let tables: Vec<FeedTable> = unpack(bytes)?;
         Ok(Self(tables.into_iter().map(Arc::new).collect()))
+    }
+
+    /// Says what each table and column replaces. A drop takes its subject out of the unread descriptions, and with it
+    /// any rename, so a consumer cannot tell that by the names which it has seen.
+    pub fn with_predecessors(mut self, schema: &Schema) -> Self {
+        for described in self.0.iter_mut().map(Arc::make_mut) {
+            let namesakes =
+                (schema.tables.iter()).filter(|it| it.past.last_name() == Some(&described.name));
+            described.replaces = namesakes.map(table_id).collect();
+            let Some(table) = (schema.tables.iter()).find(|it| table_id(it) == described.id) else {
+                continue;
+            };
+            for column in &mut described.columns {
+                let namesakes = (0..table.columns.len())
+                    .filter(|&id| table.columns[id].past.last_name() == Some(&column.name));
+                column.replaces = namesakes.map(|id| column_id(table, id)).collect();
+            }
+        }
+        self
     }
 
     /// Appends a change of the fold's rows, unless it is only to what has been dropped.
@@ -213,6 +238,7 @@ fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
             declared_type: select.query_one((&table.name, &column.name), |row| row.get(0))?,
             is_key: table.is_key(number),
             earlier_value: tables.catalog().defaults(table.id)[number].clone(),
+            replaces: Vec::new(),
             number,
         });
     }
@@ -220,6 +246,7 @@ fn describe(tables: Tables<'_>, table: &Table) -> Result<FeedTable> {
         id: table_id(table),
         name: table.name.clone(),
         columns,
+        replaces: Vec::new(),
         number: table.id,
     })
 }

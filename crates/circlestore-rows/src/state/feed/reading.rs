@@ -203,7 +203,10 @@ impl<'a> Feed<'a> {
             if !body.is_empty() {
                 let description = match schemas.entry(head.schema) {
                     Entry::Occupied(known) => known.into_mut(),
-                    Entry::Vacant(new) => new.insert(self.consumer.description(head.schema)?),
+                    Entry::Vacant(new) => {
+                        let stored = self.consumer.description(head.schema)?;
+                        new.insert(stored.with_predecessors(self.tables.catalog().schema()))
+                    }
                 };
                 add_body(&mut batch, description, audience, &body)?;
             }
