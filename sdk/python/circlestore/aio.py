@@ -9,6 +9,7 @@ from contextlib import asynccontextmanager, suppress
 from datetime import timedelta
 from typing import Literal, Self, TypedDict, Unpack
 
+from . import tables_read
 from .awaiting import outcome_of
 from .generated import circlestore_uniffi as core
 from .generated import native
@@ -64,20 +65,21 @@ class Transaction:
     write: str | None = None
     """Once it has committed: the write's id in the outbox, if any row changed."""
 
-    def __init__(self, opened):
+    def __init__(self, opened, noted: Callable[[str], str]):
         self._sql = opened
+        self._noted = noted
 
     async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements."""
-        return Result._make(await outcome_of(self._sql.execute(sql, parameters, AS_RESULT)))
+        return Result._make(await outcome_of(self._sql.execute(self._noted(sql), parameters, AS_RESULT)))
 
     async def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
         """Runs one or more statements, and returns only the rows."""
-        return await outcome_of(self._sql.execute(sql, parameters, AS_ROWS))
+        return await outcome_of(self._sql.execute(self._noted(sql), parameters, AS_ROWS))
 
     async def query_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Arrays:
         """As `query`, with each row as a list."""
-        return Arrays(*await outcome_of(self._sql.execute(sql, parameters, AS_ARRAYS)))
+        return Arrays(*await outcome_of(self._sql.execute(self._noted(sql), parameters, AS_ARRAYS)))
 
 
 def _as_it_is(method):
@@ -99,6 +101,7 @@ class Device:
         self.store, self.user = identity.store, identity.user
         self._core = opened
         self._sql = sql
+        self._read = tables_read.by_user[self.store, self.user]
         self._queries = 0
         self._listening = listening
 
@@ -198,7 +201,7 @@ class Device:
 
     async def _try_query(self, sql, parameters, form):
         """Answers a short query on this thread if the device is free. Changing threads would cost far more."""
-        found = self._sql.try_query(sql, parameters, form)
+        found = self._sql.try_query(self._read.noted(sql), parameters, form)
         self._queries += 1
         if found is not None and self._queries % _QUERIES_BETWEEN_PAUSES == 0:
             await asyncio.sleep(0)
@@ -206,7 +209,7 @@ class Device:
 
     async def execute(self, sql: str, parameters: Sequence[Value] = ()) -> Result:
         """Runs one or more statements as one write, which is durable on this device when the call returns."""
-        return Result._make(await outcome_of(self._sql.queue_execute(sql, parameters, AS_RESULT)))
+        return Result._make(await outcome_of(self._sql.queue_execute(self._read.noted(sql), parameters, AS_RESULT)))
 
     @asynccontextmanager
     async def transaction(self, *, strict: bool = False) -> AsyncIterator[Transaction]:
@@ -216,7 +219,7 @@ class Device:
         """
         opened = await outcome_of(self._sql.queue_begin(strict))
         try:
-            transaction = Transaction(opened)
+            transaction = Transaction(opened, self._read.noted)
             yield transaction
             transaction.write = await outcome_of(opened.commit())
         finally:
@@ -224,11 +227,11 @@ class Device:
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return _LiveQuery(self._sql, sql, parameters, AS_ROWS)
+        return _LiveQuery(self._sql, self._read.noted(sql), parameters, AS_ROWS)
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> AsyncIterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return _LiveQuery(self._sql, sql, parameters, AS_ARRAYS)
+        return _LiveQuery(self._sql, self._read.noted(sql), parameters, AS_ARRAYS)
 
     async def subscribe(self) -> AsyncIterator[core.Event]:
         """Returns the events from this moment until the device is closed."""
@@ -236,10 +239,12 @@ class Device:
 
     async def conflicts(self) -> list[Row]:
         """The rows of `circlestore_conflicts`: what lost or was set aside, oldest first."""
+        self._read.note(frozenset(["CIRCLESTORE_CONFLICTS"]))
         return await outcome_of(self._sql.queue_conflicts(AS_ROWS))
 
     async def outbox(self) -> list[Row]:
         """The rows of `circlestore_outbox`: this device's writes and membership changes, oldest first."""
+        self._read.note(frozenset(["CIRCLESTORE_OUTBOX"]))
         return await outcome_of(self._sql.queue_outbox(AS_ROWS))
 
     async def move_row(self, table: str, key: Sequence[Value], source: str, destination: str) -> str:

@@ -118,8 +118,7 @@ class Device:
         self.store, self.user = opened.store, opened.user
         self._aio = opened
         self._sql = opened._sql
-        # Returns the SQL that it is given. A DB-API connection learns by it what its device has read.
-        self._noted: Callable[[str], str] = str
+        self._noted = opened._read.noted
         # By the thread that is inside its block.
         self._transactions: dict[int, native.SqlTransaction] = {}
 
@@ -172,11 +171,11 @@ class Device:
 
     def watch(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[list[Row]]:
         """Yields the query's rows, and the latest again whenever they change, until the device is closed."""
-        return _Each(self._aio.watch(self._noted(sql), parameters))
+        return _Each(self._aio.watch(sql, parameters))
 
     def watch_arrays(self, sql: str, parameters: Sequence[Value] = ()) -> Iterator[Arrays]:
         """As `watch`, with each row as a list."""
-        return _Each(self._aio.watch_arrays(self._noted(sql), parameters))
+        return _Each(self._aio.watch_arrays(sql, parameters))
 
     def subscribe(self) -> Iterator[Event]:
         """Returns the events from this moment until the device is closed."""

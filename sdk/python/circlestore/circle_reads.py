@@ -1,4 +1,4 @@
-"""Keeps what a connection has read in circles out of its migrations, whose text the whole store reads.
+"""Keeps what a process has read in circles out of its migrations, whose text the whole store reads.
 
 Nothing shows where an app got a value. So after such a read, each value needs the app's word that it is public.
 """
@@ -10,6 +10,7 @@ from . import statements
 from .generated.circlestore_uniffi import CirclestoreError
 from .migration_text import Query, literal, with_values
 from .statements import Kind, Statement
+from .tables_read import ANY_TABLE, TablesRead
 
 # The system tables that show circles' names, members or rows.
 _SYSTEM_TABLES = "CIRCLES", "MEMBERS", "OUTBOX", "CONFLICTS", "DELETIONS", "VOIDED_ROWS"
@@ -23,23 +24,18 @@ Value = str | float
 
 
 class CircleReads:
-    tables: frozenset[str] = frozenset()
-    """All that the connection has read. A commit does not empty it, since the app still has the answers."""
-
-    def __init__(self) -> None:
+    def __init__(self, read: TablesRead) -> None:
+        self._read = read
         self._private: set[str] = set()
         self._marked: set[Value] = set()
         self._in_schema: set[Value] = set()
 
-    def note(self, statement: Statement) -> None:
-        if not statement.tables <= self.tables:
-            self.tables |= statement.tables
+    @property
+    def tables(self) -> frozenset[str]:
+        return self._read.tables
 
-    def noted(self, sql: str) -> str:
-        """For SQL that is given to the connection's device, which may be several statements."""
-        for piece in statements.split(sql):
-            self.note(statements.read(piece))
-        return sql
+    def note(self, statement: Statement) -> None:
+        self._read.note(statement.tables)
 
     def mark_public(self, values: Iterable[Any]) -> None:
         self._marked |= _values_in(list(statements.tokens(", ".join(map(literal, values)))))
@@ -51,7 +47,8 @@ class CircleReads:
         # The schema does not say what feeds a search, so each may have any table's rows.
         if private:
             private |= {name for name, _, sql, _ in found if sql.upper().startswith("CREATE VIRTUAL")}
-        private |= {f"CIRCLESTORE_{name}" for name in _SYSTEM_TABLES}
+        if private or query("SELECT 1 FROM circlestore_circles LIMIT 1", ()):
+            private |= {f"CIRCLESTORE_{name}" for name in _SYSTEM_TABLES}
         views = {name: statements.tables_in(list(statements.tokens(sql))) for name, kind, sql, _ in found if kind == "view"}
         while more := {name for name, tables in views.items() if tables & private} - private:
             private |= more
@@ -60,14 +57,15 @@ class CircleReads:
 
     def require_public(self, statement: Statement, values: Sequence[Any], tables_read: frozenset[str]) -> None:
         """For a statement of a migration. `tables_read` is what `tables` was when the app gave it."""
-        if statement.kind is Kind.READ or statement.is_bookkeeping or not (private := self._private & tables_read):
+        private = self._private if ANY_TABLE in tables_read else self._private & tables_read
+        if statement.kind is Kind.READ or statement.is_bookkeeping or not private:
             return
         tokens = list(statements.tokens(" ".join(with_values(list(statements.tokens(statement.sql)), values))))
         # A rebuild repeats its table's defaults and checks, which everyone has already.
         unmarked = _values_in(_without_sizes(tokens)) - self._in_schema if statement.kind is Kind.SCHEMA else _values_in(tokens)
         if unmarked - self._marked:
             raise CirclestoreError.SqlNotAllowed(
-                f"this transaction is a migration, whose text the whole store reads, and its connection has read "
+                f"this transaction is a migration, whose text the whole store reads, and this process may have read "
                 f"{min(private).lower()}, which is private to circles; give each value of this statement to "
                 "connection.mark_public if it is no secret, or else make it an ordinary write"
             )

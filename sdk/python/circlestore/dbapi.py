@@ -172,8 +172,7 @@ class Connection:
         # Those that were given alone. A migration shares the list.
         self._comments: list[str] = []
         self._lone_reads = LoneReads(self._sql)
-        self._circle_reads = CircleReads()
-        device._noted = self._circle_reads.noted
+        self._circle_reads = CircleReads(device._aio._read)
         # Whether the app's own BEGIN or SAVEPOINT began the transaction.
         self._is_explicit = False
         # Whether a failure has undone the transaction, which in `sqlite3` would still be open.
@@ -245,7 +244,7 @@ class Connection:
         return Cursor(self).executescript(script)
 
     def mark_public(self, *values: Any) -> None:
-        """Lets this connection's migrations have these values although it has read circles' rows.
+        """Lets this connection's migrations have these values although this process has read circles' rows.
 
         The whole store reads a migration. So give it the app's own constants, and nothing that came from a query.
         """

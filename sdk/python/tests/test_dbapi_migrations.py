@@ -1,10 +1,11 @@
 """A transaction that changes the schema is one migration, or fails by name and changes nothing."""
 
+import asyncio
 import random
 import sqlite3
 from contextlib import closing, suppress
 
-from circlestore import Device, dbapi
+from circlestore import Device, aio, dbapi, tables_read
 
 from .rig import RelayCase
 
@@ -341,11 +342,44 @@ class Migrations(RelayCase):
             "UPDATE note SET body = body RETURNING body",
             "SELECT name FROM circlestore_circles",
         ):
+            tables_read.by_user.clear()
             with self.subTest(read), closing(dbapi.connect(self.folder / "ada", online=False)) as connection:
                 connection.execute(read)
                 connection.commit()
                 with self.assertRaisesRegex(dbapi.NotSupportedError, "mark_public"):
                     connection.execute("ALTER TABLE dose ADD kind DEFAULT 'a fall'")
+
+    def test_a_read_by_another_connection_or_device_of_the_process_counts_too(self):
+        self.write_a_note()
+        folder = self.folder / "ada"
+
+        def by_a_connection():
+            with closing(dbapi.connect(folder, online=False)) as other:
+                other.execute("SELECT body FROM note")
+
+        def by_a_device(*queries):
+            with Device.open(folder, online=False) as other:
+                for sql in queries:
+                    other.query(sql)
+
+        async def by_asyncio():
+            async with await aio.Device.open(folder, online=False) as other, other.transaction() as transaction:
+                await transaction.query("SELECT body FROM note")
+
+        for name, read in {
+            "connection": by_a_connection,
+            "device": lambda: by_a_device("SELECT body FROM note"),
+            "many queries": lambda: by_a_device(*(f"SELECT {n}" for n in range(1000)), "SELECT body FROM note"),
+            "asyncio": lambda: asyncio.run(by_asyncio()),
+        }.items():
+            tables_read.by_user.clear()
+            read()
+            with (
+                self.subTest(name),
+                closing(dbapi.connect(folder, online=False)) as connection,
+                self.assertRaisesRegex(dbapi.NotSupportedError, "mark_public"),
+            ):
+                connection.execute("ALTER TABLE dose ADD kind DEFAULT 'a fall'")
 
     def test_a_read_by_the_connections_device_counts_too(self):
         self.write_a_note()

@@ -56,7 +56,7 @@ class CommentTest(fixtures.TestBase):
 
 class PublicValueTest(fixtures.TestBase):
     def test_a_revision_that_has_read_a_circles_table_marks_its_constants(self, tmp_path):
-        run(*BEDS)
+        run(*BEDS, "CREATE TABLE note (circle TEXT REFERENCES circlestore_circles, id TEXT, PRIMARY KEY (circle, id))")
         lines = "op.get_bind().exec_driver_sql('SELECT * FROM circlestore_circles')", "op.execute('UPDATE bed SET name = 7')"
         with pytest.raises(exc.NotSupportedError):
             upgrade(tmp_path / "unmarked", *lines)
