@@ -208,11 +208,12 @@ fn owes_scrubbing(database: &Connection) -> Checked<bool> {
     Ok(database.prepare(sql)?.exists([])?)
 }
 
-/// Those of the device's own writes that are undecided or were rejected. It may keep their content.
+/// Those of the device's own writes that are undecided, were rejected, or have lost with a move. It may keep their content.
 fn undelivered_markers(database: &Connection) -> Checked<BTreeSet<u32>> {
     let mut select = database.prepare(
         "SELECT task FROM circlestore__queue UNION ALL SELECT draft FROM circlestore__queue
-         UNION ALL SELECT CAST(content AS BLOB) FROM circlestore__finished WHERE state = 'rejected'",
+         UNION ALL SELECT CAST(content AS BLOB) FROM circlestore__finished WHERE state = 'rejected'
+           OR state = 'lost' AND 'write in no conflict ' || id IN (SELECT name FROM circlestore__meta)",
     )?;
     let items = select
         .query_map([], |row| row.get::<_, Vec<u8>>(0))?

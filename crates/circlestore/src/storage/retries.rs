@@ -17,6 +17,8 @@ const REJECTED: &str = "rejected write ";
 const APPLIED_BEFORE: &str = "applied before write ";
 /// The rows that its changes mean. This lasts as long too.
 const IDENTITIES: &str = "rows meant by write ";
+/// The write has lost with a move, and so is in nobody's conflicts. This lasts as long too.
+pub(super) const IN_NO_CONFLICT: &str = "write in no conflict ";
 /// The id of the write's retry, for as long as some rejected write may build on it.
 const RETRIED: &str = "retried write ";
 /// The `seq` of each retry that may still be queued.
@@ -100,8 +102,9 @@ pub(super) fn note_lost(database: &Database, item: &Item) -> Result<()> {
                 .named()
                 .iter()
                 .any(|it| item.task.awaits_the_move(it.1))
+                && keep_own_content(database, item)?.is_some()
             {
-                keep_own_content(database, item)?;
+                database.put(&format!("{IN_NO_CONFLICT}{}", item.id), &true)?;
             }
             keep(database, item, write, None)
         }
@@ -164,6 +167,7 @@ pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
     database.forget(&format!("{REJECTED}{id}"))?;
     database.forget(&format!("{APPLIED_BEFORE}{id}"))?;
     database.forget(&format!("{IDENTITIES}{id}"))?;
+    database.forget(&format!("{IN_NO_CONFLICT}{id}"))?;
     if !keeps_any(database)? {
         let sql = "DELETE FROM circlestore__meta WHERE name GLOB 'retried write *'";
         database.run(sql, [])?;

@@ -136,7 +136,7 @@ fn owe(database: &mut Database, more: Vec<String>) -> Result<()> {
 }
 
 /// Takes what they said of the audience out of the outbox's finished items. A rejected one
-/// keeps it until it is dismissed, because it is in no log. A write loses its
+/// keeps it until it is dismissed, because it is in no log, and so does one that has lost with a move. A write loses its
 /// other parts too: if it was a move, they hold the audience's rows.
 fn forget_own_content(database: &Database, device: DeviceId, audience: Audience) -> Result<()> {
     sent_writes::erase(database, audience)?;
@@ -150,11 +150,16 @@ fn forget_own_content(database: &Database, device: DeviceId, audience: Audience)
         .into_iter()
         .find(|id| audience == CircleId::created_by(device, *id).into());
     let sql = "UPDATE circlestore__finished SET content = iif(kind <> 'write', '{}', '[]')
-               WHERE state <> 'rejected' AND (?1 = 'store' OR instr(content, ?1) OR id = ?2)";
+               WHERE state <> 'rejected' AND (?1 = 'store' OR instr(content, ?1) OR id = ?2)
+                 AND NOT EXISTS (SELECT 1 FROM circlestore__meta WHERE name = ?3 || circlestore__finished.id)";
     database
         .run(
             sql,
-            (audience.to_string(), creation.map(|id| id.to_string())),
+            (
+                audience.to_string(),
+                creation.map(|id| id.to_string()),
+                super::retries::IN_NO_CONFLICT,
+            ),
         )
         .map(drop)
 }

@@ -153,6 +153,47 @@ fn a_move_gets_out_of_a_circle_in_which_another_member_keeps_writing() {
 }
 
 #[test]
+fn a_write_that_loses_with_a_move_stays_in_the_outbox_of_a_removed_author() {
+    let (mut ward, ben) = crate::backups::Ward::new(false);
+    let ada = ward.stage.ada.clone();
+    let table =
+        "CREATE TABLE med (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, drug TEXT,
+                     remark TEXT, PRIMARY KEY (circle, id))";
+    ada.migrate(table).unwrap();
+    ward.stage.sync(&[&ada, &ben]);
+    let [old, new] = [(); 2].map(|()| ward.stage.circle(&ada, &[&ben]));
+    run(
+        &ada,
+        &format!("INSERT INTO med VALUES ('{old}', 'm', 'warfarin', '')"),
+    );
+    ward.stage.sync(&[&ada, &ben]);
+
+    ben.move_row("med", &["m".into()], old.into(), new.into())
+        .unwrap();
+    let edit = ben
+        .execute("UPDATE med SET remark = 'a rash'", &[])
+        .unwrap()
+        .write
+        .unwrap();
+    run(&ada, "UPDATE med SET drug = 'heparin'");
+    ward.stage.sync(&[&ada, &ben, &ben]);
+    assert_eq!(
+        crate::backups::outcome(&ben, edit),
+        "lost DependsOnLostWrite"
+    );
+    for circle in [old, new] {
+        ada.remove_members(circle, &[ben.user().unwrap()]).unwrap();
+    }
+    ward.stage.sync(&[&ada, &ben, &ben]);
+
+    assert_eq!(column(&ben, "SELECT id FROM med"), []);
+    let content = ben.outbox_item(edit).unwrap().unwrap().content;
+    assert!(content.contains("a rash"), "{content}");
+    let others = "SELECT id FROM circlestore_outbox WHERE content LIKE '%warfarin%' OR content LIKE '%heparin%'";
+    assert_eq!(column(&ben, others), []);
+}
+
+#[test]
 fn what_a_write_has_read_of_a_row_whose_move_is_rejected_goes_with_the_circle() {
     let (mut ward, ben) = crate::backups::Ward::new(false);
     let ada = ward.stage.ada.clone();
