@@ -27,6 +27,8 @@ pub struct ModelConsent {
     changed_at: u64,
     /// Whether it has been set in format 6 since it was last off. Readers then hold migrations to it.
     pub covers_migrations: bool,
+    /// Where that last became so.
+    covers_since: u64,
     pub proposals: Vec<ModelProposal>,
     /// The audiences that have kept a key from a suspended device.
     pub withheld: BTreeSet<Audience>,
@@ -68,7 +70,11 @@ impl ModelConsent {
             }
             _ => false,
         };
-        if is_against_new_admins && members.has_rank(device) {
+        let established = members.admins.iter().filter(|it| !is_new(it));
+        let were_appointed_by_two = self.covers_migrations
+            && self.covers_since <= members.ranks.aged
+            && established.count() > 1;
+        if is_against_new_admins && members.has_rank(device) && !were_appointed_by_two {
             return false;
         }
         let spent = self.spent.get(&author).unwrap_or(&0);
@@ -118,6 +124,9 @@ impl ModelConsent {
             self.proposals.retain(|it| !it.suspended.is_empty());
             self.spent.clear();
             self.covers_migrations = false;
+        }
+        if !self.covers_migrations {
+            self.covers_since = position;
         }
         self.above = above;
         self.changed_at = position;

@@ -102,6 +102,27 @@ fn of_two_admins_a_paper_key_that_is_a_retention_old_answers_a_thief() {
 }
 
 #[test]
+fn a_senior_paper_key_needs_consent_against_an_admin_whom_two_have_appointed() {
+    let (mut office, [ada, _, cleo, dan]) = office(2);
+    let paper = ada.paper_key().unwrap().code;
+    office.stage.sync(&[&ada, &dan]);
+    let_a_retention_pass(&mut office);
+    office.stage.sync(&[&dan, &ada]);
+    for admin in [&ada, &dan] {
+        admin.set_admin(user(&cleo), true).unwrap();
+        office.stage.sync(&[admin, &ada, &dan]);
+    }
+    assert_eq!(admins(&dan).len(), 3);
+
+    let laptop = with_code(&paper);
+    office.stage.sync(&[&laptop]);
+    let item = laptop.set_admin(user(&cleo), false).unwrap();
+    office.stage.sync(&[&laptop, &laptop, &dan]);
+    assert_eq!(error_of(&laptop, item).as_deref(), Some("NeedsConsent"));
+    assert_eq!(admins(&dan).len(), 3);
+}
+
+#[test]
 fn a_phones_notice_ends_a_senior_paper_key_a_retention_later() {
     let (mut office, [ada, ..]) = office(1);
     let paper = ada.paper_key().unwrap().code;

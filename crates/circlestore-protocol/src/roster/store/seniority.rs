@@ -156,7 +156,15 @@ impl StoreRoster {
                     || established.next().is_none()
                         && self.custodian.is_none_or(|it| !losers.contains(&it)))
         };
-        self.has_rank(author) && are_all_new()
+        self.has_rank(author) && are_all_new() && !self.has_needed_two_for_a_retention()
+    }
+
+    /// Whether every appointment of the last retention has needed two admins, so that no single phone can have made one.
+    fn has_needed_two_for_a_retention(&self) -> bool {
+        let required = self.consent.covering_migrations_at(Rosters::NOW);
+        let mut established =
+            (self.current_admins()).filter(|it| self.is_an_established_admin(*it));
+        required.is_some_and(|it| it.from <= self.seniority.aged) && established.nth(1).is_some()
     }
 
     /// The notices of this device that have run out, and whose changes need nothing more.
