@@ -98,6 +98,13 @@ impl Counters {
         }
     }
 
+    /// So much has been added to each rowid of this table.
+    pub(super) fn follow_moved_rowids(&mut self, table: TableId, added: i64) {
+        if self.table_of_a_local_rowid == Some(table) && self.last_insert_rowid < added {
+            self.last_insert_rowid += added;
+        }
+    }
+
     pub(super) fn table_of_a_local_rowid(&self) -> Option<TableId> {
         self.table_of_a_local_rowid
     }

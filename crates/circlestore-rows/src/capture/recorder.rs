@@ -28,8 +28,11 @@ use super::{
 use crate::{
     Error, Result, Value,
     key::Key,
-    local::{LocalTables, Touches, WantedRowids, kept_rowids, sides, stored_rowids::StoredRowids},
-    schema::{ColumnId, KeptRowid, OnDelete, Rowid, Table, TableId},
+    local::{
+        LocalTables, Touches, WantedRowids, kept_rowids, sides,
+        stored_rowids::{self, StoredRowids},
+    },
+    schema::{ColumnId, KeptRowid, OnDelete, Rowid, Table, TableId, rowids},
     state::{self, catalog::Catalog, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -48,6 +51,8 @@ pub(super) struct Recording {
     pub(super) actions: DeleteActions,
     local: Touches,
     pub(super) kept_rowids: BTreeSet<KeptRowid>,
+    /// The empty tables whose first row the running statement has numbered 1, each with whether a trigger did.
+    numbered_from_one: Vec<(TableId, bool)>,
     unreadable_key: bool,
     pub(super) strict: bool,
     pub(super) stage: WriteStage,
@@ -115,6 +120,9 @@ impl Recording {
         {
             let local_to = (table.rowid == Rowid::Local).then_some(table.id);
             counters.note_insert(new.get_new_row_id(), local_to, new.get_query_depth());
+            if local_to.is_some() && new.get_new_row_id() == 1 {
+                (self.numbered_from_one).push((table.id, new.get_query_depth() > 0));
+            }
         }
         let old_row = || {
             old.map(|old| {
@@ -274,6 +282,7 @@ pub(crate) fn start_capture(
         actions: DeleteActions::default(),
         local: local_tables.touches(),
         kept_rowids: BTreeSet::new(),
+        numbered_from_one: Vec::new(),
         unreadable_key: false,
         strict: false,
         stage: WriteStage::App,
@@ -498,6 +507,27 @@ pub(super) fn end_statement(
         .connection()
         .prepare_cached("INSERT INTO circlestore__departures VALUES (?, ?)")?
         .execute(range)?;
+    Ok(())
+}
+
+/// Follows each of the app's statements in `sql`. Such a statement asks for its first row's rowid, but that row may be
+/// skipped, and a trigger does not ask. Rows that got small numbers in that way are moved into the device's range before
+/// the app can read them. They stay if the text that inserted them names a rowid, since it may have chosen or returned theirs.
+pub(super) fn move_rows_into_range(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
+    let due =
+        (sandbox.state().recording.as_mut()).map(|it| std::mem::take(&mut it.numbered_from_one));
+    let schema = tables.catalog().schema();
+    for (id, is_by_a_trigger) in due.into_iter().flatten() {
+        let is_named = match is_by_a_trigger {
+            true => rowids::may_trigger_choose_rowids(schema, id),
+            false => rowids::names_a_rowid(sql),
+        };
+        if !is_named && state::in_transaction(tables.connection()) {
+            let _entered = sandbox.enter(StatementOrigin::Library);
+            let added = stored_rowids::move_into_range(tables, &schema[id])?;
+            sandbox.state().counters.follow_moved_rowids(id, added);
+        }
+    }
     Ok(())
 }
 

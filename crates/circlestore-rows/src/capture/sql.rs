@@ -268,6 +268,7 @@ fn run_statements(
                 recorder::end_statement(tables, sandbox, statement, has_changed)
                     .map(|()| Vec::new())
             })?;
+            recorder::move_rows_into_range(tables, sandbox, sql)?;
             let rows = rows?;
             if statement.column_count() > 0 {
                 result.columns = statement

@@ -24,6 +24,41 @@ pub(crate) fn is_below_ranges(tables: Tables<'_>, table: &Table) -> Result<bool>
     Ok((tables.connection().prepare_cached(&select)?).query_one([], |row| row.get(0))?)
 }
 
+/// Moves rows that SQLite has numbered from 1 into this device's range, in their order, and returns what it has added to
+/// each number. Nothing may have kept their small numbers.
+pub(crate) fn move_into_range(tables: Tables<'_>, table: &Table) -> Result<i64> {
+    let name = &tables.statements(table).name;
+    let select = format!("SELECT coalesce({} - 1, 0)", expression(name));
+    let added = (tables.connection().prepare_cached(&select)?).query_one([], |row| row.get(0))?;
+    if added != 0 {
+        let update = format!("UPDATE {name} SET _rowid_ = _rowid_ + ? WHERE _rowid_ > 0");
+        tables.execute(&update, [Value::Integer(added)].iter())?;
+    }
+    Ok(added)
+}
+
+/// The tables that have rows, and only such as keep small numbers: imported ones, or those from before format 9.
+pub(crate) fn tables_with_small_rowids(tables: Tables<'_>) -> Result<Vec<TableId>> {
+    let mut found = Vec::new();
+    for table in tables_with_own_rowids(tables).filter(|_| tables.catalog().installed()) {
+        let name = &tables.statements(table).name;
+        let select = format!("SELECT 1 WHERE (SELECT max(_rowid_) FROM {name}) < ?");
+        if tables
+            .connection()
+            .prepare(&select)?
+            .exists([RANGES.start])?
+        {
+            found.push(table.id);
+        }
+    }
+    Ok(found)
+}
+
+fn tables_with_own_rowids(tables: Tables<'_>) -> impl Iterator<Item = &Table> {
+    (tables.catalog().schema().tables.iter())
+        .filter(|it| it.rowid == Rowid::Local && it.past.dropped.is_none())
+}
+
 /// The numbers in some rows that are this device's rowids, each with its table.
 pub(crate) struct StoredRowids(BTreeMap<i64, TableId>);
 
@@ -33,11 +68,10 @@ impl StoredRowids {
         tables: Tables<'_>,
         rows: impl Iterator<Item = &'r Row>,
     ) -> Result<Self> {
-        let (schema, mut found) = (tables.catalog().schema(), BTreeMap::new());
-        let is_numbered = |it: &&Table| it.rowid == Rowid::Local && it.past.dropped.is_none();
+        let mut found = BTreeMap::new();
         for number in rows.flatten().flat_map(numbers_in) {
             // Any other number in the ranges is the app's own.
-            for table in schema.tables.iter().filter(is_numbered) {
+            for table in tables_with_own_rowids(tables) {
                 let name = &tables.statements(table).name;
                 let select = format!("SELECT 1 FROM {name} WHERE _rowid_ = ?");
                 if (tables.connection().prepare_cached(&select)?).exists([number])? {

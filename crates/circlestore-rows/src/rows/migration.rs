@@ -14,6 +14,7 @@ use super::{
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
+    local::stored_rowids,
     schema::{
         MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, TextRules,
         new_keys, quote, sorting,
@@ -206,10 +207,17 @@ impl Rows {
         self.changes.flush(&self.connection)?;
         self.sequences().save()?;
         self.flush_feeds()?;
+        let had_small_rowids = stored_rowids::tables_with_small_rowids(self.tables())?;
         self.run("SAVEPOINT circlestore_migration")?;
         let mut failure = self.try_migration(schema, steps, rules, is_a_user)?;
         if failure.is_none() {
             self.folding().migrate_circles(schema.latest_position())?;
+            // Its statements have numbered rows from 1, since they must give every device the same result.
+            for id in stored_rowids::tables_with_small_rowids(self.tables())? {
+                if !had_small_rowids.contains(&id) {
+                    stored_rowids::move_into_range(self.tables(), &schema[id])?;
+                }
+            }
         } else if failure
             .as_ref()
             .is_some_and(|it| it.loss != Loss::TooCostly)

@@ -52,7 +52,7 @@ mod protected_rows;
 mod report;
 mod rewrite;
 pub(crate) mod rowid_ranges;
-mod rowids;
+pub(crate) mod rowids;
 mod scratch;
 pub(crate) mod search;
 mod stars;

@@ -394,3 +394,39 @@ fn each_device_numbers_its_own_and_others_rows_in_a_range_of_its_own() {
         }
     }
 }
+
+#[test]
+fn a_rowid_cannot_be_stored_however_its_row_came_into_the_table() {
+    let trigger = "CREATE TRIGGER paging AFTER INSERT ON thing BEGIN INSERT INTO page (slug) VALUES (new.name); END";
+    type Insert = fn(&mut Device);
+    let inserts: [Insert; 5] = [
+        |it| drop(it.write("INSERT INTO thing (name) VALUES ('a'), ('b')")),
+        |it| drop(it.write("INSERT OR IGNORE INTO page (slug) VALUES (NULL), ('a'), ('b')")),
+        |it| it.migrate("INSERT INTO page (slug) VALUES ('a'), ('b')"),
+        |it| {
+            it.write("INSERT INTO page (slug) VALUES ('b'), ('a')");
+            it.migrate("UPDATE page SET body = (SELECT count(*) FROM thing)");
+        },
+        |it| {
+            it.write("INSERT INTO page (slug) VALUES ('a'), ('b')");
+            it.migrate(
+                "DROP TRIGGER paging; CREATE TABLE new (slug TEXT NOT NULL PRIMARY KEY, body TEXT DEFAULT '');
+                 INSERT INTO new SELECT slug, body FROM page; DROP TABLE page; ALTER TABLE new RENAME TO page",
+            );
+        },
+    ];
+    for insert in inserts {
+        let schema = format!(
+            "CREATE TABLE page (slug TEXT NOT NULL PRIMARY KEY, body TEXT); CREATE TABLE log (what);
+             CREATE TABLE thing (name TEXT PRIMARY KEY); {trigger}"
+        );
+        let mut device = Device::new(&schema, &[A]);
+        insert(&mut device);
+        device.commit();
+        let [a, b] = ["a", "b"].map(|slug| rowid_of(&mut device, slug));
+        assert_eq!(b, a + 1);
+        let store = format!("INSERT INTO log VALUES ({a})");
+        assert_refused(&mut device, &store, "stores the rowid of");
+        device.write("INSERT INTO log VALUES (1)");
+    }
+}

@@ -17,7 +17,7 @@ use bumpalo::Bump;
 use fallible_iterator::FallibleIterator;
 use sqlite3_parser::{
     ast::{Cmd, Stmt},
-    lexer::sql::Parser,
+    lexer::sql::{Parser, TokenType},
 };
 
 use self::{
@@ -25,7 +25,12 @@ use self::{
     tracing::Tracer,
 };
 use super::{
-    Rowid, Schema, TableId, install::StepKind, may_name, rewrite::mentions, search::SearchPlan,
+    Rowid, Schema, TableId,
+    install::StepKind,
+    may_name,
+    parse::source::SchemaSource,
+    rewrite::{Insert, mentions},
+    search::SearchPlan,
     trigger,
 };
 use crate::nesting::is_shallow;
@@ -226,6 +231,23 @@ fn triggers(schema: &Schema) -> impl Iterator<Item = (&str, &str)> {
     })
 }
 
+/// Whether a trigger may give rowids of its own choice to the rows that it inserts into this table.
+pub(crate) fn may_trigger_choose_rowids(schema: &Schema, table: TableId) -> bool {
+    triggers(schema).any(|(_, sql)| {
+        let source = SchemaSource::new(sql);
+        let text = source.whole();
+        let inserts = (0..text.tokens.len()).filter(|&at| text.is(at, TokenType::TK_INTO));
+        inserts.map(|at| Insert::after(text, at)).any(|it| {
+            it.table.eq_ignore_ascii_case(&schema[table].name)
+                && it
+                    .column_names()
+                    .iter()
+                    .flatten()
+                    .any(|it| Rowid::is_name(it))
+        })
+    })
+}
+
 /// Those in which a column's default may be a rowid.
 fn tables_with_such_defaults(schema: &Schema) -> impl Iterator<Item = &super::Table> {
     (schema.tables.iter())
@@ -237,7 +259,7 @@ fn has_own_rowids(schema: &Schema) -> bool {
 }
 
 /// It saves parsing a text that cannot matter.
-pub(super) fn names_a_rowid(sql: &str) -> bool {
+pub(crate) fn names_a_rowid(sql: &str) -> bool {
     let words = || sql.split(|it: char| !it.is_ascii_alphabetic());
     mentions(sql, "rowid")
         || mentions(sql, "docid")
