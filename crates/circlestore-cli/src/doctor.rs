@@ -39,7 +39,8 @@ fn bad_pages(folder: &FolderArguments) -> circlestore::Result<Option<Finding>> {
     let message = match Device::mend(&folder.path) {
         Ok(false) => return Ok(None),
         Ok(true) => {
-            "Some pages of the file were damaged. The rows are hidden until a sync has loaded them again."
+            "Some pages of the file were damaged. The rows are hidden until a sync has loaded them again. If the \
+             damage was in its write-ahead log, the writes after it are lost, unless a relay has them."
         }
         Err(error) if error.name() == "DatabaseDamaged" => {
             "Some pages of the file are damaged, and no reload can mend them. Let this device send what it \

@@ -293,7 +293,16 @@ fn damage_in_the_middle_of_a_long_value_or_to_a_pages_last_sector_is_named() {
         change_the_dose(page, start);
         page[4096 - 512..].fill(0);
     };
-    for (padding, damage) in [(9000, change_the_dose as Damage), (0, lose_the_end)] {
+    let lose_the_checksum: Damage = |page, start| {
+        change_the_dose(page, start);
+        page[4096 - 20..].fill(0);
+    };
+    for (padding, damage) in [
+        (9000, change_the_dose as Damage),
+        (0, lose_the_end),
+        (9000, lose_the_end),
+        (0, lose_the_checksum),
+    ] {
         let site = Site::new();
         let relay = site.relay();
         let ada = site.store(
@@ -332,6 +341,81 @@ fn another_sqlite_that_reads_a_plain_folder_and_moves_its_log_damages_nothing() 
     );
     assert_eq!(ada.count("item"), left);
     assert_eq!(ada.ok(&["doctor"])["intact"], true);
+}
+
+#[test]
+fn a_folder_that_was_made_with_a_key_has_checksums_once_it_is_plain() {
+    let site = Site::new();
+    let relay = site.relay();
+    let (ada, key) = (site.device("ada"), site.file("key", "17".repeat(32)));
+    let schema = site.file("schema.sql", NOTES);
+    let with_key = |words: &[&str]| ada.ok(&[words, &["--key-file", &key]].concat());
+    with_key(&[
+        "init", "--relay", &relay.url, "--schema", &schema, "--user", "Ada",
+    ]);
+    with_key(&["sql", &item("dose 10")]);
+    let key = circlestore::FolderKey::from([0x17; 32]);
+    circlestore::Device::change_key(&ada.folder, Some(&key), None).unwrap();
+    damage_pages_with(&ada, "dose 10", change_the_dose);
+    assert_eq!(ada.error(&["sql", ITEM_IDS]), "DatabaseDamaged");
+}
+
+#[test]
+fn a_page_that_is_damaged_in_the_log_of_an_open_folder_is_not_shown_as_data() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    let open = circlestore::Device::open(&ada.folder, Default::default()).unwrap();
+    ada.write(&item("dose 10"));
+    let log = ada.folder.join("circlestore.db-wal");
+    let mut bytes = std::fs::read(&log).unwrap();
+    while let Some(start) = bytes.windows(7).position(|it| it == b"dose 10") {
+        change_the_dose(&mut bytes, start);
+    }
+    std::fs::write(&log, bytes).unwrap();
+    assert_eq!(
+        open.query(ITEM_IDS, &[]).unwrap_err().name(),
+        "DatabaseDamaged"
+    );
+}
+
+#[test]
+fn damage_to_the_log_that_a_killed_process_has_left_takes_back_no_write_unnoticed() {
+    let site = Site::new();
+    let relay = site.relay();
+    let (ada, killed) = (site.store(&relay.url, NOTES), site.device("killed"));
+    let open = circlestore::Device::open(&ada.folder, Default::default()).unwrap();
+    let log_of = |device: &Device| device.folder.join("circlestore.db-wal");
+    open.execute(&item("first"), &[]).unwrap();
+    let first_end = std::fs::read(log_of(&ada)).unwrap().len();
+    open.execute(&item("second"), &[]).unwrap();
+    let intact = std::fs::read(log_of(&ada)).unwrap();
+    let leave_with = |log: &[u8]| {
+        copy_folder(&ada.folder, &killed.folder);
+        std::fs::write(log_of(&killed), log).unwrap();
+    };
+    let flipped = |at: usize| {
+        let mut bytes = intact.clone();
+        bytes[at] ^= 1;
+        bytes
+    };
+
+    // What follows the last synced commit may have been torn.
+    leave_with(&[&intact[..], &intact[32..3000]].concat());
+    assert_eq!(killed.rows(ITEM_IDS), ["first", "second"]);
+    let damaged = [0, 17, 33, 100, intact.len() - 1, first_end + 100].map(flipped);
+    for log in [intact[..first_end].to_vec()].iter().chain(&damaged) {
+        leave_with(log);
+        assert_eq!(killed.error(&["sql", ITEM_IDS]), "DatabaseDamaged");
+        assert!(std::fs::read(log_of(&killed)).unwrap() == *log);
+    }
+    drop(open);
+    assert_eq!(
+        killed.ok(&["doctor"])["findings"][0]["error"],
+        "DatabaseDamaged"
+    );
+    killed.sync();
+    assert_eq!(killed.rows(ITEM_IDS), ["first"]);
 }
 
 // Known issue K62.

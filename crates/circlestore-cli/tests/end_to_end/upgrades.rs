@@ -278,7 +278,7 @@ fn a_process_stops_by_name_when_a_newer_one_converts_its_folder_and_changes_noth
     let relay = site.relay();
     let ada = site.store(&relay.url, NOTES);
     let (ben, mut following) = (ada.invite("ben"), ada.follow());
-    let database = Connection::open(ada.folder.join("circlestore.db")).unwrap();
+    let database = circlestore::connect_to_plain_file(&ada.folder.join("circlestore.db")).unwrap();
     database.pragma_update(None, "user_version", 99).unwrap();
     ben.write(&item("later"));
     ben.sync();
@@ -387,5 +387,63 @@ fn an_old_relay_that_still_has_the_flag_with_which_it_left_a_mirror_starts() {
             relay.start();
             relay.stop();
         }
+    }
+}
+
+/// Changes the last letter of a text wherever the database has it.
+fn damage(database: &Path, text: &str) {
+    let mut bytes = fs::read(database).unwrap();
+    while let Some(start) = (bytes.windows(text.len())).position(|it| it == text.as_bytes()) {
+        bytes[start + text.len() - 1] ^= 1;
+    }
+    fs::write(database, bytes).unwrap();
+}
+
+#[test]
+fn an_old_plain_folder_gets_checksums_and_keeps_its_rowids() {
+    for version in EARLIER_VERSIONS {
+        let (site, _) = unpack(version);
+        let (ada, file) = (site.device("ada"), site.path("ada/circlestore.db"));
+        // While another program has it open, it cannot be replaced.
+        let other = Connection::open(&file).unwrap();
+        other.execute_batch("SELECT * FROM item").unwrap();
+        ada.ok(&["local", "CREATE TABLE local__dose (text)"]);
+        // The second row does not fit in SQLite's cache.
+        let insert =
+            "INSERT INTO local__dose (rowid, text) VALUES (7, 'dose 10'), (9, zeroblob(20000000))";
+        ada.ok(&["sql", insert]);
+        let select = "SELECT rowid || substr(text || 0, 1, 7) FROM local__dose UNION ALL SELECT rowid || id FROM item";
+        let before = ada.rows(select);
+        drop(other);
+
+        assert_eq!(ada.rows(select), before);
+        damage(&file, "dose 10");
+        assert_eq!(ada.error(&["sql", select]), "DatabaseDamaged");
+    }
+}
+
+#[test]
+fn rows_that_were_damaged_before_the_upgrade_are_hidden_and_loaded_again() {
+    let (site, facts) = unpack(8);
+    let (ada, file) = (site.device("ada"), site.path("ada/circlestore.db"));
+    damage(
+        &file,
+        &ask(
+            &file,
+            "SELECT id FROM item WHERE body = 7 ORDER BY rowid LIMIT 1",
+        ),
+    );
+    assert_eq!(ada.error(&["sql", "SELECT * FROM item"]), "StoreReloading");
+    let relay = Relay::new(site.path("relay"))
+        .with(&["--nothing-lost"])
+        .started();
+    let ben = site.device("ben");
+    for device in [&ada, &ben] {
+        device.ok(&["relays", &relay.url]);
+    }
+    assert_agree(&[&ada, &ben]);
+    assert_eq!(ada.ok(&["doctor"])["intact"], true);
+    for id in facts["pending"]["ada"].as_array().unwrap() {
+        assert_eq!(ada.outcome(id.as_str().unwrap()), "applied");
     }
 }

@@ -97,6 +97,22 @@ fn damage_does_not_take_back_an_unsynced_commit_of_a_process_that_was_killed() {
 }
 
 #[test]
+fn damage_after_a_kill_takes_back_only_whole_unsynced_commits_from_the_end() {
+    let (disk, _file, connection) = start(key());
+    insert(&connection, "durable");
+    (connection.execute_batch("PRAGMA synchronous = NORMAL")).unwrap();
+    let start = disk.current_bytes().len();
+    let all = ["durable", "received", "received later"];
+    all[1..].iter().for_each(|it| insert(&connection, it));
+    for at in start..disk.current_bytes().len() {
+        let left = SimulatedDisk::holding(2, disk.current_bytes());
+        left.damage(at..at + 1);
+        let rows = read(&left).unwrap();
+        assert!(!rows.is_empty() && rows == all[..rows.len()], "byte {at}");
+    }
+}
+
+#[test]
 fn a_block_that_the_disk_cannot_read_is_rebuilt() {
     let (bytes, rows) = used_file(300);
     for block in FIRST_BLOCK_OF_FRAMES..bytes.len() / BLOCK {

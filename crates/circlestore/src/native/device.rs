@@ -13,7 +13,7 @@ use circlestore_rows::Entropy;
 use rusqlite::Connection;
 
 use super::{
-    audit, blocking, commit_watcher,
+    audit, blocking, checksums, commit_watcher,
     driver::{self, Goal, Interrupt},
     erase, export,
     folder::Folder,
@@ -23,7 +23,9 @@ use super::{
 };
 use crate::{
     CopyProgress, Device, Error, FolderKey, Log, LogQuery, Milestone, NewStore, Options,
-    OutboxItem, Result, Rotation, SystemEntropy, api::host::Host, storage::Dormancy,
+    OutboxItem, Result, Rotation, SystemEntropy,
+    api::host::Host,
+    storage::{Dormancy, Sql},
 };
 
 /// A device syncing in the background. Dropping it stops that, and waits for the transaction in
@@ -59,9 +61,19 @@ impl Drop for Following {
 impl Device {
     /// Opens the device in a folder, with no network. Any number of processes may, at once.
     pub fn open(path: &Path, options: Options) -> Result<Self> {
-        let folder = Folder::open(path, options, false)?;
-        let device = Self::open_in(folder.files(), Arc::new(SystemEntropy));
-        device.map(|device| device.at_home(folder))
+        let open = |options| {
+            let folder = Folder::open(path, options, false)?;
+            let device = Self::open_in(folder.files(), Arc::new(SystemEntropy));
+            device.map(|device| (device, folder))
+        };
+        let mut opened = open(options.clone())?;
+        if checksums::lacks_checksums(opened.0.lock().connection()) {
+            drop(opened);
+            checksums::add_if_alone(path);
+            opened = open(options)?;
+        }
+        let (device, folder) = opened;
+        Ok(device.at_home(folder))
     }
 
     /// Creates a store on the relays, with a device in this folder as its first admin.
@@ -287,6 +299,8 @@ impl Device {
 
     /// Checks every page of a plain folder, and returns whether some with synced rows were damaged. All rows are then
     /// hidden until a sync has loaded them again. The outbox stays. Nothing may have a damaged folder open.
+    ///
+    /// A damaged write-ahead log is cut back to its last whole commit, as by [`Self::salvage`].
     ///
     /// It fails as `DatabaseDamaged`, and changes nothing, if the log cannot give back what is damaged.
     pub fn mend(path: &Path) -> Result<bool> {

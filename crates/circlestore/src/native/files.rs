@@ -19,7 +19,13 @@ use std::{
 use parking_lot::Mutex;
 use rusqlite::{Connection, OpenFlags};
 
-use super::{checksums, file_locks, flusher::Flusher, folder::create_private, layout};
+use super::{
+    checksums::{self, sync_mark},
+    file_locks,
+    flusher::Flusher,
+    folder::create_private,
+    layout,
+};
 use crate::{
     DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
     storage::wait_while_busy,
@@ -94,7 +100,9 @@ impl FolderFiles {
     fn remove_orphaned_logs(&self) -> io::Result<()> {
         let mut orphans = Vec::new();
         for name in self.names()? {
-            let database = name.strip_suffix("-wal").or(name.strip_suffix("-shm"));
+            let database = ["-wal", "-shm", sync_mark::SUFFIX]
+                .iter()
+                .find_map(|it| name.strip_suffix(it));
             if let Some(number) = database.and_then(database_number)
                 && !self.path_of(number).try_exists()?
             {
@@ -163,6 +171,10 @@ impl DatabaseFiles for FolderFiles {
 
     fn open(&self, number: u64) -> Result<Option<Connection>> {
         let file = self.path_of(number);
+        // SQLite would cut such a log short as soon as it read it.
+        if sync_mark::is_log_damaged(&file).map_err(|source| self.failed(source))? {
+            return Err(circlestore_rows::Error::Damaged("write-ahead log").into());
+        }
         let connection = connect_with_log(&file);
         // A database is deleted before its log. If it is still there, the log that SQLite has found
         // is therefore its own, and not a new and empty one that would hide its last commits.

@@ -29,6 +29,8 @@ pub(super) const DECRYPTED: &str = "circlestore.db.rekeyed";
 /// A page file that is made from the plain database, until it has been read back. Its locks have
 /// longer names.
 pub(super) const ENCRYPTED: &str = "circlestore.db.encrypted";
+/// A copy of the plain database with checksums, until it is whole. Its journal has a longer name.
+pub(super) const CHECKSUMMED: &str = "circlestore.db.checksummed";
 /// Says that the plain files beside a page file are the doing of a change of key.
 const CHANGING_KEY: &str = "circlestore.db.rekeying";
 
@@ -168,13 +170,16 @@ fn plain_files(folder: &Path) -> io::Result<Vec<PathBuf>> {
     files_named(folder, |name| {
         let database = name.split_once('-').map_or(name, |(database, _)| database);
         let belongs_to_it =
-            ["", "-wal", "-shm", "-journal", "-used"].contains(&&name[database.len()..]);
+            ["", "-wal", "-shm", "-journal", "-synced", "-used"].contains(&&name[database.len()..]);
         is_unfinished_copy(name) || (belongs_to_it && database_number(database).is_some())
     })
 }
 
 fn is_unfinished_copy(name: &str) -> bool {
-    [DECRYPTED, CHANGING_KEY].contains(&name) || name.starts_with(ENCRYPTED)
+    [DECRYPTED, CHANGING_KEY].contains(&name)
+        || [ENCRYPTED, CHECKSUMMED]
+            .iter()
+            .any(|it| name.starts_with(it))
 }
 
 fn files_named(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> io::Result<Vec<PathBuf>> {
@@ -221,8 +226,9 @@ pub(super) fn is_own_name(name: &str) -> bool {
             "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"
         ),
         _ => {
-            ([DECRYPTED, CHANGING_KEY].contains(&file) || database_number(file).is_some())
-                && matches!(suffix, "" | "wal" | "shm" | "journal" | "used")
+            ([DECRYPTED, CHECKSUMMED, CHANGING_KEY].contains(&file)
+                || database_number(file).is_some())
+                && matches!(suffix, "" | "wal" | "shm" | "journal" | "synced" | "used")
         }
     }
 }

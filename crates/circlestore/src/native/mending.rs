@@ -5,19 +5,22 @@
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
-use rusqlite::Connection;
+use rusqlite::{Connection, config::DbConfig};
 
 use super::{
     SystemEntropy, checksums,
-    files::{FolderFiles, connect_with},
+    files::{FolderFiles, connect, connect_with},
     layout::{self, Files},
     rekey::keep_only_database_in_use,
     tenancy::Tenancy,
 };
 use crate::{
-    Result, open_database,
+    DatabaseFiles, Result, open_database,
     storage::{Database, Durability, ROWS_DAMAGED, Sql},
 };
+
+const BEYOND_MENDING: circlestore_rows::Error =
+    circlestore_rows::Error::Damaged("file, beyond what a reload can mend,");
 
 /// Does the work of [`crate::Device::mend`].
 pub(super) fn mend(folder: &Path) -> Result<bool> {
@@ -25,9 +28,10 @@ pub(super) fn mend(folder: &Path) -> Result<bool> {
     if layout::has_page_file(folder)? || !files.has_any()? {
         return Ok(false);
     }
+    let has_cut_a_log = cut_damaged_logs(folder, &files)?;
     // A folder that is sound may stay open elsewhere.
     if damaged_tables(&files.path_of(open_database(&files)?.0))?.is_empty() {
-        return Ok(false);
+        return Ok(has_cut_a_log);
     }
     let _tenancy = Tenancy::sole(folder)?;
     let file = files.path_of(keep_only_database_in_use(&Files::open(folder, None)?)?);
@@ -43,6 +47,29 @@ pub(super) fn mend(folder: &Path) -> Result<bool> {
     drop(database);
     checksums::stamp_all(&file).map_err(|source| files.failed(source))?;
     Ok(true)
+}
+
+/// Gives up the commits that a damaged write-ahead log has from the damage on. Returns whether there was such a log.
+fn cut_damaged_logs(folder: &Path, files: &FolderFiles) -> Result<bool> {
+    let mut has_cut = false;
+    for file in files.numbers()?.into_iter().map(|it| files.path_of(it)) {
+        if !checksums::sync_mark::is_log_damaged(&file).map_err(|source| files.failed(source))? {
+            continue;
+        }
+        let _tenancy = Tenancy::sole(folder)?;
+        let connection = connect(&file)?;
+        // Later pages of the log may be in the database already, and need not fit those that are left. Until that is
+        // known, closing must not delete the log.
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+        if has_broken_trees(&connection, None)? {
+            return Err(BEYOND_MENDING.into());
+        }
+        // This commit takes the place of the damaged one, and moves the mark.
+        connection.pragma_update(None, "synchronous", "FULL")?;
+        connection.put(ROWS_DAMAGED, &())?;
+        has_cut = true;
+    }
+    Ok(has_cut)
 }
 
 /// The tables that have a damaged page, or an index with one. A free page is never read.
@@ -66,18 +93,22 @@ fn overlooking_damage(file: &Path) -> Result<Connection> {
     connect_with(file, checksums::overlook_damage)
 }
 
-/// Passes if the table is a synced one, and SQLite can still delete its rows.
-fn prepare_to_empty(database: &Database, table: &str) -> Result<()> {
-    let is_synced = !["circlestore_", "sqlite_", "local__", "search__"]
-        .iter()
-        .any(|it| table.starts_with(it));
-    // A reload replaces the rows' versions and identities with them.
-    let is_synced = is_synced || table == "circlestore__versions";
+/// Whether a reload replaces the table's rows. It does so to the synced rows' versions and identities too.
+pub(super) fn is_reloaded(table: &str) -> bool {
+    let others = ["circlestore_", "sqlite_", "local__", "search__"];
+    !others.iter().any(|it| table.starts_with(it)) || table == "circlestore__versions"
+}
+
+/// Whether SQLite cannot walk the pages of this table, or of some table.
+fn has_broken_trees(connection: &Connection, table: Option<&str>) -> Result<bool> {
     let check = "SELECT 1 FROM pragma_quick_check(?) WHERE quick_check GLOB '[*][*][*]*'";
-    if !is_synced || !database.select(check, [table], |_| Ok(()))?.is_empty() {
-        return Err(
-            circlestore_rows::Error::Damaged("file, beyond what a reload can mend,").into(),
-        );
+    Ok(!connection.select(check, [table], |_| Ok(()))?.is_empty())
+}
+
+/// Passes if the table is a synced one, and SQLite can still delete its rows.
+pub(super) fn prepare_to_empty(database: &Database, table: &str) -> Result<()> {
+    if !is_reloaded(table) || has_broken_trees(database.connection(), Some(table))? {
+        return Err(BEYOND_MENDING.into());
     }
     // A delete fails where an index lacks its row.
     let reindex = format!("REINDEX \"{}\"", table.replace('"', "\"\""));

@@ -3,7 +3,6 @@
 
 mod audit;
 mod blocking;
-#[allow(unsafe_code)]
 mod checksums;
 mod chunk_client;
 mod commit_pipe;

@@ -89,7 +89,10 @@ fn decrypt(folder: &Path, number: u64, files: &EncryptedFiles) -> Result<()> {
     fs::remove_file(&page_file).map_err(failed)?;
     finish(|| layout::sync_names(folder))?;
     layout::overwrite(&old, 0);
-    finish(|| layout::remove_unfinished_copies(folder))
+    finish(|| layout::remove_unfinished_copies(folder))?;
+    // If this fails, the next opening tries again.
+    let _ = checksums::add_to_database(folder, number);
+    Ok(())
 }
 
 fn require_same_device(original: &Connection, copy: &Connection) -> Result<()> {

@@ -44,8 +44,16 @@ impl Tenancy {
 
     /// Gives the threads of a device that has just been dropped a moment to end.
     pub fn sole(path: &Path) -> Result<Self> {
+        Self::sole_within(path, LEAVING_TRIES)
+    }
+
+    pub fn sole_at_once(path: &Path) -> Result<Self> {
+        Self::sole_within(path, 1)
+    }
+
+    fn sole_within(path: &Path, tries: u32) -> Result<Self> {
         let tenancy = Self::unlocked(path)?;
-        for _ in 0..LEAVING_TRIES {
+        for _ in 0..tries {
             match tenancy.folder.try_lock() {
                 Ok(()) => {
                     if_found(fs::remove_file(path.join(MARKER))).map_err(|it| failed(path, it))?;

@@ -1,0 +1,151 @@
+//! Telling damage to a write-ahead log from the torn end that a power cut leaves.
+//!
+//! SQLite's recovery takes the first frame with a wrong sum for the end of the log, and silently drops every later commit.
+//! So after each sync a small file beside the log, the *sync mark*, is told how many frames are committed and on the disk.
+//! A log that ends before its mark has been damaged. The mark is never synced itself: an older one only proves less.
+//!
+//! <https://sqlite.org/walformat.html> has the formats of the log and of its index.
+
+use std::{
+    fs::{self, File},
+    io::{self, BufReader, Read},
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::stamp::log_sum;
+use crate::native::layout::if_found;
+
+/// What follows a database's name in that of its mark.
+pub(in crate::native) const SUFFIX: &str = "-synced";
+const LOG_HEADER_BYTES: usize = 32;
+const FRAME_HEADER_BYTES: usize = 24;
+/// The index starts with two copies of this.
+pub(super) type IndexHeader = [u8; 48];
+
+/// How far a log is committed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Mark {
+    /// It changes whenever the log starts over.
+    salt: [u8; 8],
+    frames: u32,
+}
+
+impl Mark {
+    /// There is none while the copies differ, since a commit is then changing them.
+    pub fn of_index([header, copy]: &[IndexHeader; 2]) -> Option<Self> {
+        let mark = Self {
+            salt: *header[32..].first_chunk()?,
+            frames: u32::from_ne_bytes(*header[16..].first_chunk()?),
+        };
+        (header == copy && mark.frames > 0).then_some(mark)
+    }
+
+    fn bytes(self) -> Vec<u8> {
+        let fields = [&self.salt[..], &self.frames.to_le_bytes()].concat();
+        [&fields[..], &xxh3_64(&fields).to_le_bytes()].concat()
+    }
+
+    fn parse(bytes: &[u8]) -> Option<Self> {
+        let (salt, rest) = bytes.split_first_chunk()?;
+        let mark = Self {
+            salt: *salt,
+            frames: u32::from_le_bytes(*rest.first_chunk()?),
+        };
+        (mark.bytes() == bytes).then_some(mark)
+    }
+}
+
+/// One connection's way to a database's mark.
+pub(super) struct MarkFile {
+    path: PathBuf,
+    file: Option<File>,
+}
+
+impl MarkFile {
+    pub fn beside(database: &Path) -> Self {
+        Self {
+            path: with_suffix(database, SUFFIX),
+            file: None,
+        }
+    }
+
+    /// The commit has worked whether or not this does.
+    pub fn write(&mut self, mark: Mark) {
+        if self.file.is_none() {
+            let mut options = File::options();
+            options.write(true).create(true).mode(0o600);
+            self.file = options.open(&self.path).ok();
+        }
+        if let Some(file) = &self.file {
+            let _ = file.write_all_at(&mark.bytes(), 0);
+        }
+    }
+
+    /// For when the log has been moved into the database, and is deleted.
+    pub fn remove(&mut self) {
+        self.file = None;
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn with_suffix(database: &Path, suffix: &str) -> PathBuf {
+    let mut name = database.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
+
+/// Whether a recovery of this database's log would drop commits that were synced. Others may be writing to it.
+pub(in crate::native) fn is_log_damaged(database: &Path) -> io::Result<bool> {
+    let mark = if_found(fs::read(with_suffix(database, SUFFIX)))?;
+    let Some(mark) = mark.as_deref().and_then(Mark::parse) else {
+        return Ok(false);
+    };
+    // A writer that starts the log over spoils the first look, and has changed the salt by the second.
+    let log = with_suffix(database, "-wal");
+    Ok(ends_before(&log, mark)? && ends_before(&log, mark)?)
+}
+
+fn ends_before(log: &Path, mark: Mark) -> io::Result<bool> {
+    // SQLite keeps no lock on this file, so closing it takes none away.
+    let Some(log) = if_found(File::open(log))? else {
+        return Ok(false);
+    };
+    let mut log = BufReader::with_capacity(1 << 16, log);
+    let mut fill = |bytes: &mut [u8]| match log.read_exact(bytes) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        outcome => outcome.map(|()| true),
+    };
+    let mut header = [0; LOG_HEADER_BYTES];
+    if !fill(&mut header)? {
+        return Ok(false);
+    }
+    let word = match header[3] & 1 {
+        0 => u32::from_le_bytes,
+        _ => u32::from_be_bytes,
+    };
+    let is_stored = |sum: [u32; 2], at: &[u8]| at == sum.map(u32::to_be_bytes).as_flattened();
+    let mut sum = log_sum([0; 2], &header[..24], word);
+    let page_size = u32::from_be_bytes(header.as_chunks().0[2]) as usize;
+    if !is_stored(sum, &header[24..]) || !(512..=65_536).contains(&page_size) {
+        // Only its frames can still say whether this is the log that was marked.
+        let mut rest = Vec::new();
+        log.take(1 << 20).read_to_end(&mut rest)?;
+        return Ok(rest.as_chunks().0.contains(&mark.salt));
+    }
+    if header[16..24] != mark.salt {
+        return Ok(false);
+    }
+    let mut frame = vec![0; FRAME_HEADER_BYTES + page_size];
+    for _ in 0..mark.frames {
+        let is_whole = fill(&mut frame)?;
+        let (header, page) = frame.split_at(FRAME_HEADER_BYTES);
+        sum = log_sum(log_sum(sum, &header[..8], word), page, word);
+        if !is_whole || header[8..16] != mark.salt || !is_stored(sum, &header[16..]) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
