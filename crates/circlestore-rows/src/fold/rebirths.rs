@@ -3,7 +3,7 @@
 //! A row keeps its identity through a rebuild, and through a conversion of its referenced values. One that the migration
 //! inserts, or gives another primary key, takes the migration's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
 
@@ -11,7 +11,7 @@ use super::confirmed::Confirmed;
 use crate::{
     Born, Result,
     key::Key,
-    schema::{KeyColumn, Table},
+    schema::{KeyColumn, SideEffectKind, Table},
     state::{conflicts::Origin, edit::RowEdit, tables::Tables},
     value::Row,
 };
@@ -26,6 +26,8 @@ pub(super) struct Rebirths<'a> {
     left: BTreeMap<Key, Born>,
     /// `None` for a new row.
     arrived: BTreeMap<Key, Option<Born>>,
+    /// The keys that a row has taken from another under the same primary key, in its table or in that one's heir.
+    replaced: BTreeSet<Key>,
 }
 
 impl<'a> Rebirths<'a> {
@@ -44,6 +46,7 @@ impl<'a> Rebirths<'a> {
                 position,
                 left: BTreeMap::new(),
                 arrived: BTreeMap::new(),
+                replaced: BTreeSet::new(),
             }))
     }
 
@@ -80,8 +83,15 @@ impl<'a> Rebirths<'a> {
     pub(super) fn note_replacement(&mut self, table: &'a Table, row: &Row) {
         let born = Born::from(Origin::of_migration(self.position).write);
         for key in self.keys_of(table).filter_map(|it| key_of(table, it, row)) {
-            self.arrived.insert(key, Some(born));
+            self.arrived.insert(key.clone(), Some(born));
+            self.replaced.insert(key);
         }
+    }
+
+    /// Whether the migration has taken a key from one row and given it to a new one.
+    pub(super) fn has_passed_on(&self, key: &Key) -> bool {
+        let is_of_a_new_row = self.arrived.get(key) == Some(&None);
+        self.replaced.contains(key) || is_of_a_new_row && self.left.contains_key(key)
     }
 
     /// References follow a table's name. So a new table that takes the name of a dropped one takes over the identities of the
@@ -93,9 +103,31 @@ impl<'a> Rebirths<'a> {
             return Ok(());
         };
         let mut like = vec![Default::default(); former.columns.len()];
-        for (id, column) in former.columns.iter().enumerate() {
-            let namesake = table.column_named_at(&column.name_at(self.before()), position);
-            (namesake.into_iter()).for_each(|it| like[id] = row[it].clone());
+        let before = self.before();
+        let namesake =
+            |id: usize| table.column_named_at(&former.columns[id].name_at(before), position);
+        for (id, value) in like.iter_mut().enumerate() {
+            (namesake(id).into_iter()).for_each(|it| *value = row[it].clone());
+        }
+        // Rows that cannot have come from the dropped table are the same only if their values are.
+        let effects = catalog.schema().side_effects().iter();
+        let is_a_copy = effects
+            .filter(|it| it.table == former.id)
+            .any(|it| match it.kind {
+                SideEffectKind::Copied { .. } | SideEffectKind::Carried { .. } => true,
+                SideEffectKind::Read(_) | SideEffectKind::DrawnOn(_) => it.position == position,
+                _ => false,
+            });
+        let differs = |old: Row| {
+            let mut columns = former.changeable_columns(self.before());
+            columns.any(|id| namesake(id).is_some() && old[id] != like[id])
+        };
+        if !is_a_copy
+            && !table.merges_inserts
+            && self.tables.row(former, &like)?.is_some_and(differs)
+        {
+            let keys = catalog.referenced_values(table.id, row);
+            self.replaced.extend(keys);
         }
         let names = |table: &Table, key: &[KeyColumn], at| {
             let names = key.iter().map(|it| table.columns[it.column].name_at(at));
@@ -109,8 +141,9 @@ impl<'a> Rebirths<'a> {
             let old = (self.keys_of(former)).find(|it| names(former, it, self.before()) == own);
             let old = old.and_then(|it| key_of(former, it, &like));
             let born = old.map(|it| self.tables.born(self.audience, &it));
-            let born = born.transpose()?;
-            (self.arrived).extend(key_of(table, columns, row).map(|it| (it, born)));
+            let (born, key) = (born.transpose()?, key_of(table, columns, row));
+            let born = born.filter(|_| !key.iter().any(|it| self.replaced.contains(it)));
+            self.arrived.extend(key.map(|it| (it, born)));
         }
         Ok(())
     }

@@ -292,10 +292,7 @@ impl<'a> Rewriting<'a> {
             Some(bound) => bound.check(table, position, &edit).map(|()| edit),
             None => Ok(edit),
         };
-        let has = |kind: SideEffectKind| {
-            let mut effects = tables.catalog().schema().side_effects().iter();
-            effects.any(|it| (it.position, it.table, &it.kind) == (position, table.id, &kind))
-        };
+        let has = |kind| self.has_had(table.id, kind);
         let may_change_keys = has(SideEffectKind::KeyAssigned);
         let may_replace_rows = has(SideEffectKind::Refilled)
             || has(SideEffectKind::Seeded) && has(SideEffectKind::Emptied);
@@ -317,7 +314,11 @@ impl<'a> Rewriting<'a> {
                 (self.confirmed)
                     .revise(self.audience, &[edit(Some(old.clone()), Some(new.clone()))])?;
             }
-            let may_be_another = may_replace_rows || may_change_keys && self.rebirths.is_some();
+            let may_be_another = match self.rebirths {
+                // As in a write, a row that is put in another's place is an edit where the table merges inserts.
+                Some(_) => may_replace_rows && !table.merges_inserts || may_change_keys,
+                None => may_replace_rows,
+            };
             let successor = match &new {
                 Some(new) if may_be_another && self.is_another_row(table, &old, new)? => {
                     Some(new.clone())
@@ -332,14 +333,59 @@ impl<'a> Rewriting<'a> {
             self.note(bounded(edit(Some(old), new))?)?;
             if let Some((rebirths, new)) = self.rebirths.as_mut().zip(successor) {
                 rebirths.note_replacement(table, &new);
+                self.refuse_passing_children_on(table, &new)?;
             }
             Ok(())
         })?;
         earlier.scan_newcomers(tables, |new| match table.audience_of(&new) {
-            Some(Audience::Store) => self.note(bounded(edit(None, Some(new)))?),
+            Some(Audience::Store) => {
+                self.note(bounded(edit(None, Some(new.clone())))?)?;
+                self.refuse_passing_children_on(table, &new)
+            }
             _ => Err(Loss::CheckFailed
                 .because(format!("a new row of {} is not the store's", table.name))),
         })
+    }
+
+    /// Refuses a new row that has a deleted one's referenced value, if that one's children would become its own.
+    ///
+    /// Nobody can see whether circles have any. In the store, as in a write, children stay by a reference with no delete
+    /// action. So do those of a table that the migration fills again too.
+    fn refuse_passing_children_on(&self, table: &Table, new: &Row) -> Result<()> {
+        let (catalog, position) = (self.tables.catalog(), self.position);
+        for key in catalog.referenced_keys(table.id) {
+            let has_passed =
+                |it: &Rebirths| it.has_passed_on(&Key::of(table.id, &key.columns, new));
+            let Some(values) = key
+                .values(new)
+                .filter(|_| self.rebirths.iter().any(has_passed))
+            else {
+                continue;
+            };
+            for &id in &key.references {
+                let reference = catalog.reference(id);
+                let would_be_taken = reference.on_delete != OnDelete::Restrict
+                    && !self.has_had(id.child, SideEffectKind::Emptied);
+                if (reference.since < position || table.since == position)
+                    && self.table(id.child).since < position
+                    && reference.holds_at(position)
+                    && (can_cross(catalog.schema(), id)
+                        || would_be_taken && !self.children(id, &values)?.is_empty())
+                {
+                    return Err(Loss::CannotReplace.because(format!(
+                        "{}, which the migration replaces",
+                        catalog.describe_reference(id)
+                    )));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether the migration has had this effect on a table.
+    fn has_had(&self, table: TableId, kind: SideEffectKind) -> bool {
+        let mut effects = self.tables.catalog().schema().side_effects().iter();
+        effects.any(|it| (it.position, it.table, &it.kind) == (self.position, table, &kind))
     }
 
     /// Whether a `first` column has got a value by a statement that late writes do not go through. They

@@ -37,6 +37,8 @@ pub enum SchemaRule {
     WouldDestroy,
     /// A migration, or a rule for each row, would be too much work for its readers.
     TooCostly,
+    /// A migration gives a row's key to another row, which would get its children.
+    CannotReplace,
 }
 
 /// Where in a schema file a rule is broken.
@@ -73,7 +75,7 @@ pub struct SchemaError {
 }
 
 impl SchemaRule {
-    pub(crate) const ALL: [Self; 14] = [
+    pub(crate) const ALL: [Self; 15] = [
         Self::KeySpansAudiences,
         Self::StoreReferencesCircle,
         Self::ReferenceAcrossCircles,
@@ -88,6 +90,7 @@ impl SchemaRule {
         Self::RowStillReferenced,
         Self::WouldDestroy,
         Self::TooCostly,
+        Self::CannotReplace,
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -106,6 +109,7 @@ impl SchemaRule {
             Self::RowStillReferenced => "RowStillReferenced",
             Self::WouldDestroy => "WouldDestroy",
             Self::TooCostly => "TooCostly",
+            Self::CannotReplace => "CannotReplace",
         }
     }
 }

@@ -156,6 +156,15 @@ impl Problem {
                 "a write that is on its way names its row by the old key",
                 "insert the row under its new key, and delete the old one",
             ),
+            Self::BrokenByRows(LossDetail {
+                loss: Loss::CannotReplace,
+                detail,
+            }) => explanation(
+                CannotReplace,
+                detail,
+                "the old row's children would pass to the new one, and nobody can see those in every circle",
+                "to change the row, use UPDATE or INSERT … ON CONFLICT DO UPDATE; to give its key to another, delete it in one migration and insert in the next",
+            ),
             Self::NotADefinition => unsupported(
                 "this statement does not define a table, an index, a view or a trigger",
                 "every device runs the definitions, and nothing else",

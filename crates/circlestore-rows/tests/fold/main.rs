@@ -41,6 +41,7 @@ mod plain_sqlite;
 mod random_rebuilds;
 mod rebuilds;
 
+mod replacing_migrations;
 mod replays;
 mod resolving;
 mod retired_keys;

@@ -322,6 +322,7 @@ fn migrate(story: &mut Story) -> Checked {
     let migrations = match (author.rng.u8(..5), row) {
         (0 | 1, Some(row)) => {
             let delete = author.delete(&row);
+            let is_in_one = !is_referenced || author.rng.bool();
             // A migration's statements run at its place in the log, on whichever rows have their keys by then.
             let no_parents = Rows::default();
             let insert = Author {
@@ -329,10 +330,9 @@ fn migrate(story: &mut Story) -> Checked {
                 ..author
             }
             .new_row(index, Audience::Store, &row.key);
-            // Within one migration, references are only checked at the end.
-            match is_referenced {
-                true => vec![delete, format!("INSERT {insert}")],
-                false => vec![format!("{delete}; INSERT {insert}")],
+            match is_in_one {
+                true => vec![format!("{delete}; INSERT {insert}")],
+                false => vec![delete, format!("INSERT {insert}")],
             }
         }
         (2, Some(row)) if !is_referenced => Vec::from_iter(author.update_key(&row).map(|it| it.1)),
@@ -349,10 +349,10 @@ fn migrate(story: &mut Story) -> Checked {
             .diary
             .note(|| format!("r{ADMIN} migrates: {sql}"));
         story.stage.diary.count("tokens: migration");
-        story
-            .stage
-            .device(ADMIN)
-            .migrate_with(&sql, Allow::DESTROY)?;
+        match story.stage.device(ADMIN).migrate_with(&sql, Allow::DESTROY) {
+            Err(error) if is_referenced && error.name() == "CannotReplace" => {}
+            queued => drop(queued?),
+        }
     }
     Ok(())
 }
