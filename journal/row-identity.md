@@ -29,3 +29,9 @@ A change costs 1 to 10 bytes more, and equal neighbours are sent as one run. Con
 ## What it costs
 
 A row whose key the app chose has a version record, which repeats that key in a checkpoint. A replaced row is sent whole.
+
+## Two routes that were left open
+
+- **A migration** could replace a parent and keep its children. Setting those aside would make a reseeded list empty every circle, so it loses as `CannotReplace`, as a write does.
+- **A restore after a lost log** compared keys and values. A held row now has its own identity and its parents', and the row that it is compared with has its own. A change whose row or parent is another
+  stays listed. A lost replacement is restored as one, once the old row has no children and nobody has edited it. The story of tokens found that last condition within 40 seeds.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use circlestore_sim::run_tokens;
 
-const MUST_HAPPEN: [&str; 21] = [
+const MUST_HAPPEN: [&str; 22] = [
     "REPLACE",
     "UPDATE OR REPLACE",
     "circle's row back with its parent",
@@ -25,6 +25,7 @@ const MUST_HAPPEN: [&str; 21] = [
     "retry",
     "swap of keys",
     "undo",
+    "voided rows restored",
     "write to a table that merges inserts",
 ];
 

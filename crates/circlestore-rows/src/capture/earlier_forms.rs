@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, Position};
 use serde::{Deserialize, Serialize};
 
-use super::{LooseRow, LooseRows};
+use super::{LooseRow, LooseRows, held_identities};
 use crate::{
     Result,
     schema::{LATEST, Rewrite, Table, TableId},
@@ -35,12 +35,12 @@ pub struct MigratedTables {
 }
 
 impl LooseRows<'_> {
-    /// Visits each row of an audience that stands at `position`, with its form under the schema at `kept`.
+    /// Visits each row of an audience that stands at `position`, with its form under the schema at `kept`, and its identity.
     pub fn copy_with_earlier_forms(
         &self,
         audience: Audience,
         (position, kept): (Position, Position),
-        mut visit: impl FnMut(LooseRow, EarlierForm) -> Result<()>,
+        mut visit: impl FnMut(LooseRow, EarlierForm, Option<Vec<u8>>) -> Result<()>,
     ) -> Result<()> {
         for table in self.tables_of(audience) {
             let defaults = self.tables.catalog().defaults(table.id);
@@ -70,7 +70,10 @@ impl LooseRows<'_> {
                     } else {
                         EarlierForm::Partial(at(kept))
                     };
-                    visit(at(position), form)
+                    let place = (audience, position);
+                    let identity =
+                        held_identities::bytes_for(self.tables, place, (table, row), kept);
+                    visit(at(position), form, identity)
                 })?;
         }
         Ok(())

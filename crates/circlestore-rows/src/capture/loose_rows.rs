@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, Position};
 
-use super::restore::row_of;
+use super::{held_identities, restore::row_of};
 use crate::{
     Result,
     order::SortKey,
@@ -19,7 +19,7 @@ use crate::{
         recent_changes::{KeyHash, key_hash},
         tables::Tables,
     },
-    value::{Row, pack},
+    value::Row,
 };
 
 /// One row, outside its table.
@@ -125,25 +125,9 @@ impl<'a> LooseRows<'a> {
         Ok(())
     }
 
-    /// Visits the table and the content of each row of an audience that stands at `position`.
+    /// Visits the table and the content of each row of an audience that stands at `position`, with the bytes of its
+    /// identity for a [`LostChange`](super::LostChange), unless damage hides that.
     pub fn copy(
-        &self,
-        audience: Audience,
-        position: Position,
-        mut visit: impl FnMut(&str, &str) -> Result<()>,
-    ) -> Result<()> {
-        for table in self.tables_of(audience) {
-            let name = table.name_at(position);
-            self.tables
-                .scan_despite_damage(table, Some(audience), |row| {
-                    visit(&name, &row_content(table, position, row))
-                })?;
-        }
-        Ok(())
-    }
-
-    /// The same, each with the bytes of its identity for a [`LostChange`](super::LostChange), unless damage hides that.
-    pub fn copy_with_identities(
         &self,
         audience: Audience,
         position: Position,
@@ -153,10 +137,8 @@ impl<'a> LooseRows<'a> {
         for table in self.tables_of(audience) {
             let name = table.name_at(position);
             tables.scan_despite_damage(table, Some(audience), |row| {
-                let born = |home, key: &_| tables.born(home, key);
-                let identity =
-                    tables.identity_of((audience, position), (table, row), |_| false, born);
-                let identity = identity.ok().map(|it| pack(Vec::new(), &it));
+                let place = (audience, position);
+                let identity = held_identities::bytes_for(tables, place, (table, row), LATEST);
                 visit(&name, &row_content(table, position, row), identity)
             })?;
         }

@@ -15,11 +15,12 @@ use super::{
     arrivals::Arrivals,
     cascades,
     deferring::{Deferred, make_fit},
+    held_identities::HeldIdentity,
     restore::{SPELLED_OUT_BYTES, row_of},
     splitting::{bytes_of, in_order, in_writes},
 };
 use crate::{
-    Identity, MissingWrites, OpenedPart, Result, RowChange,
+    Loss, MissingWrites, OpenedPart, Result, RowChange,
     key::Key,
     schema::{ColumnId, LATEST, Table},
     state::{conflicts, edit::RowEdit, tables::Tables},
@@ -34,8 +35,33 @@ pub struct LostChange {
     pub before: Option<LooseRow>,
     /// The row with them.
     pub after: Option<LooseRow>,
-    /// That row's [identity](super::LooseRows::copy_with_identities). An insert gives it back, so that queued edits reach the row.
+    /// That row's [identity](super::LooseRows::copy). An insert gives it back, so that queued edits reach the row.
     pub identity: Option<Vec<u8>>,
+    /// That of the row without them.
+    pub earlier_identity: Option<Vec<u8>>,
+}
+
+impl LostChange {
+    fn identities(&self) -> [HeldIdentity; 2] {
+        [&self.earlier_identity, &self.identity].map(|it| HeldIdentity::read(it.as_ref()))
+    }
+
+    /// Whether its two sides are two rows. Where the table merges inserts, that is an edit.
+    fn replaces_its_row(&self, table: &Table) -> bool {
+        let [earlier, held] = self.identities();
+        held.differs_from(&earlier) && !table.merges_inserts
+    }
+}
+
+/// What the steps of one restore share.
+#[derive(Debug, Default)]
+struct Meant {
+    /// By primary key, the rows that they insert or update.
+    identities: BTreeMap<Key, HeldIdentity>,
+    /// The keys that the lost writes gave to other rows.
+    replaced: BTreeSet<Key>,
+    /// The referenced values that they insert.
+    inserted: BTreeSet<Key>,
 }
 
 /// How a [`LostChange`] stands with the rows in view.
@@ -53,7 +79,7 @@ pub enum Prospect {
 
 /// One write that makes lost changes again.
 #[derive(Debug)]
-pub struct PuttingBack(Step, Arc<BTreeMap<Key, Identity>>);
+pub struct PuttingBack(Step, Arc<Meant>);
 
 #[derive(Debug)]
 enum Step {
@@ -314,24 +340,32 @@ impl<'a> LostChanges<'a> {
         changes: impl IntoIterator<Item = &'c LostChange>,
     ) -> Result<Vec<PuttingBack>> {
         let (catalog, mut edits) = (self.tables.catalog(), BTreeMap::new());
-        let mut returning = BTreeMap::new();
+        let mut meant = Meant::default();
         for change in changes {
-            if let Ok(edit) = self.edit_for(change)? {
-                let identity = change.identity.as_ref().filter(|_| edit.old.is_none());
-                let identity = identity.and_then(|it| postcard::from_bytes(it).ok());
-                let key = self.key_of(change)?;
-                returning.extend(key.clone().zip(identity));
+            if let (Ok(edit), Some(key)) = (self.edit_for(change)?, self.key_of(change)?) {
+                let [earlier, held] = change.identities();
+                let table = &catalog.schema()[edit.table];
+                if change.replaces_its_row(table)
+                    && (earlier.has(self.tables, audience_of(change), &key))?
+                {
+                    meant.replaced.insert(key.clone());
+                }
+                if let (None, Some(row)) = (&edit.old, &edit.new) {
+                    (meant.inserted).extend(catalog.referenced_values(table.id, row));
+                }
+                meant.identities.insert(key.clone(), held);
                 edits.insert(key, edit);
             }
         }
         // A strict write also carries what it has read.
         let bytes = |it: &RowEdit| bytes_of(catalog, it) + pack(Vec::new(), &it.old).len();
         let (mut inserts, mut updates, mut undeletes) = (Vec::new(), Vec::new(), Vec::new());
-        let mut fills = Vec::new();
-        for edit in edits.into_values() {
+        let (mut fills, mut replacements) = (Vec::new(), Vec::new());
+        for (key, edit) in edits {
             match (&edit.old, &edit.new) {
                 (None, _) => inserts.push(edit),
                 (_, None) => undeletes.push(reversed(edit)),
+                _ if meant.replaced.contains(&key) => replacements.push(edit),
                 (Some(old), Some(new)) if bytes(&edit) > SPELLED_OUT_BYTES => {
                     let changed = (0..new.len()).filter(|&id| old[id] != new[id]);
                     fills.extend(changed.map(|column| Deferred {
@@ -351,18 +385,20 @@ impl<'a> LostChanges<'a> {
         let deletes = in_order(catalog, undeletes).into_iter().rev();
         let deletes = deletes.map(|group| Vec::from_iter(group.into_iter().map(reversed)));
         let groups = in_order(catalog, updates).into_iter().chain(deletes);
-        let sized = groups.map(|group| (group.iter().map(bytes).sum(), vec![group]));
-        let steps = in_writes(sized).into_iter().map(Step::Edits);
-        let steps = steps.chain(fills.into_iter().map(Step::Fill));
-        let returning = Arc::new(returning);
-        Ok(steps.map(|it| PuttingBack(it, returning.clone())).collect())
+        let sized = |group: Vec<RowEdit>| (group.iter().map(bytes).sum(), vec![group]);
+        // A row makes way once its children have gone. Those of the new row are refused until then, and tried again.
+        let replacements = in_writes(in_order(catalog, replacements).into_iter().map(sized));
+        let steps = in_writes(groups.map(sized)).into_iter().chain(replacements);
+        let steps = (steps.map(Step::Edits)).chain(fills.into_iter().map(Step::Fill));
+        let meant = Arc::new(meant);
+        Ok(steps.map(|it| PuttingBack(it, meant.clone())).collect())
     }
 
     /// The write for one step, unless it would overwrite or delete more than the lost writes did. The steps before
     /// it must be shown already. It says that it stands for the `missing` writes.
     pub fn draft(
         &self,
-        PuttingBack(step, returning): &PuttingBack,
+        PuttingBack(step, meant): &PuttingBack,
         missing: &[MissingWrites],
     ) -> Result<Option<Draft>> {
         let (edits, is_strict) = match step {
@@ -388,19 +424,44 @@ impl<'a> LostChanges<'a> {
                 (vec![edit(table, Some(old), Some(new))], false)
             }
         };
-        let schema = self.tables.catalog().schema();
-        let inserted = edits.iter().filter(|it| it.old.is_none());
-        let keys = inserted.filter_map(|it| Some(Key::primary(&schema[it.table], it.row()?)));
-        let returning = keys.filter_map(|key| returning.get(&key).map(|it| (key, it.clone())));
-        let arrivals = Arrivals {
-            returning: returning.collect(),
-            ..Arrivals::default()
+        let Some(arrivals) = self.arrivals(&edits, meant)? else {
+            return Ok(None);
         };
         let mut draft = Draft::new(self.tables, edits, &arrivals, is_strict)?;
         for part in draft.parts.values_mut() {
             part.terms.additions.after_loss.stands_for = Some(missing.to_vec());
         }
         Ok(Some(draft))
+    }
+
+    /// The rows that these edits bring back. `None` if one would get the children of the row that it replaces. It fails if
+    /// one would get another parent than it had.
+    fn arrivals(&self, edits: &[RowEdit], meant: &Meant) -> Result<Option<Arrivals>> {
+        let (tables, mut arrivals) = (self.tables, Arrivals::default());
+        for edit in edits {
+            let (table, Some(row)) = (&tables.catalog().schema()[edit.table], &edit.new) else {
+                continue;
+            };
+            let key = Key::primary(table, row);
+            let (Some(held), Some(audience)) = (meant.identities.get(&key), table.audience_of(row))
+            else {
+                continue;
+            };
+            let mut edit = edit.clone();
+            if let Some(old) = edit.old.take_if(|_| meant.replaced.contains(&key)) {
+                if !cascades::children(tables, table, &old, audience)?.is_empty() {
+                    return Ok(None);
+                }
+                arrivals.replaced.insert(key.clone());
+            }
+            if held.is_misled(tables, &edit, &meant.inserted)? {
+                let why = format!("another row has the key of a parent of {}", table.name);
+                return Err(Loss::ParentMissing.because(why));
+            }
+            let identity = held.for_an_insert().filter(|_| edit.old.is_none());
+            arrivals.returning.extend(identity.map(|it| (key, it)));
+        }
+        Ok(Some(arrivals))
     }
 
     /// For each change, which of these steps has its row.
@@ -463,6 +524,20 @@ impl<'a> LostChanges<'a> {
         } else if !is_now(before) {
             return Ok(Err(Prospect::Overtaken));
         }
+        // Another row may have come to the key with the same values in these columns.
+        let (key, [earlier, held]) = (Key::primary(table, like), change.identities());
+        let is_meant = |it: HeldIdentity| it.has(self.tables, audience_of(change), &key);
+        // A replacement takes the whole row, so an edit of any column has overtaken it.
+        let is_untouched = !change.replaces_its_row(table)
+            || (now.as_ref().zip(before)).is_none_or(|(now, before)| {
+                (table.changeable_columns(LATEST)).all(|id| now[id] == before[id])
+            });
+        if now.is_some()
+            && !(is_untouched && is_meant(earlier)?)
+            && (change.identity.is_none() || !is_meant(held)?)
+        {
+            return Ok(Err(Prospect::Overtaken));
+        }
         let new = after.map(|after| {
             let mut new = now.clone().unwrap_or_else(|| after.clone());
             changed.iter().for_each(|&id| new[id] = after[id].clone());
@@ -480,4 +555,9 @@ fn edit(table: &Table, old: Option<Row>, new: Option<Row>) -> RowEdit {
 fn reversed(mut edit: RowEdit) -> RowEdit {
     std::mem::swap(&mut edit.old, &mut edit.new);
     edit
+}
+
+fn audience_of(change: &LostChange) -> Audience {
+    let row = change.after.as_ref().or(change.before.as_ref());
+    row.map_or(Audience::Store, |it| it.audience)
 }

@@ -14,6 +14,7 @@ pub(crate) mod draft;
 mod earlier_forms;
 mod functions;
 mod guard;
+mod held_identities;
 mod history;
 mod into_circles;
 mod key_updates;

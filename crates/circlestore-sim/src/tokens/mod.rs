@@ -1,13 +1,14 @@
 //! A story in which every row has a token of its own, while a few keys pass from row to row.
 //!
 //! Three writers, who are often offline, insert, edit, delete, replace, rekey and move rows, and undo, restore and retry
-//! writes. An admin migrates. Every edit and every reference is stamped with the token that its author saw, so a
+//! writes. An admin migrates, and at the end a relay loses writes. Every edit and every reference is stamped with the token that its author saw, so a
 //! write that reaches another row shows in the rows themselves. Nothing here knows how the library tells rows apart.
 
 mod actions;
 mod baskets;
 mod history;
 mod intent;
+mod lost_log;
 mod outcomes;
 mod returns;
 mod rows;
@@ -84,7 +85,12 @@ pub fn play(seed: u64, diary: &Diary) -> Checked {
     story.stage.settle()?;
     story.look()?;
     story.check_digests()?;
-    outcomes::check(&story)
+    outcomes::check(&story)?;
+    // A relay that trims has lost more than the end of its log.
+    match story.stage.trims {
+        true => Ok(()),
+        false => lost_log::play(&mut story),
+    }
 }
 
 impl Story {

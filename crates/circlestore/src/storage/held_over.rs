@@ -55,7 +55,7 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
     };
     match LostMigrations::find(database)? {
         Some(lost) => lost.copy(database, audience, position)?,
-        None => (database.rows().loose_rows()).copy_with_identities(audience, position, copy)?,
+        None => (database.rows().loose_rows()).copy(audience, position, copy)?,
     }
     let conflicts = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, error)
                      SELECT audience, ?2, FALSE, table_name, content, error FROM circlestore_conflicts

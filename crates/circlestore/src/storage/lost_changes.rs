@@ -87,11 +87,11 @@ pub(super) fn note_copy(
                   VALUES (?, ?, FALSE, ?, ?, 'delete')";
     let changes = database.rows().lost_changes();
     for_each_deleted(database, (audience, Position::START), |_, row| {
-        let (before, after, identity) = (Some(row.clone()), None, None);
         if changes.prospect(&LostChange {
-            before,
-            after,
-            identity,
+            before: Some(row.clone()),
+            after: None,
+            identity: None,
+            earlier_identity: None,
         })? == Prospect::Back
         {
             let at = row.position.0.cast_signed();
@@ -189,11 +189,11 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
     }
     // Only a part of a row that needs a migration has been compared.
     let remove = "DELETE FROM circlestore__held_over WHERE id = ? AND needs IS NULL";
-    let update = "UPDATE circlestore__held_over SET change = 'update', earlier_table = ?, before = ? WHERE id = ?";
-    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change, compared_at, needs)
-                  VALUES (?1, ?2, ?3, ?4, ?5, 'delete', ?2, ?6)";
+    let update = "UPDATE circlestore__held_over SET change = 'update', earlier_table = ?, before = ?, earlier_identity = ? WHERE id = ?";
+    let insert = "INSERT INTO circlestore__held_over (audience, position, is_voided, table_name, content, change, compared_at, needs, earlier_identity)
+                  VALUES (?1, ?2, ?3, ?4, ?5, 'delete', ?2, ?6, ?7)";
     let prepared = |sql| database.connection().prepare_cached(sql);
-    let visit = |table: &str, content: &str| {
+    let visit = |table: &str, content: &str, identity: Option<Vec<u8>>| {
         let row = LooseRow {
             audience,
             position,
@@ -201,11 +201,11 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
             content: content.into(),
         };
         let list_as_deleted =
-            |needs| prepared(insert)?.execute((&name, at, kind, table, content, needs));
+            |needs| prepared(insert)?.execute((&name, at, kind, table, content, needs, &identity));
         match comparison.counterpart(&row)? {
             Counterpart::Equal(id) if prepared(remove)?.execute([id])? > 0 => 0,
             Counterpart::Equal(id) | Counterpart::Different(id) => {
-                prepared(update)?.execute((table, content, id))?
+                prepared(update)?.execute((table, content, &identity, id))?
             }
             Counterpart::Missing => list_as_deleted(None)?,
             Counterpart::Migrated => list_as_deleted(Some(&copy.lost_migrations.needs))?,
@@ -378,7 +378,7 @@ fn read_listed(
     most: i64,
 ) -> Result<Vec<Listed>> {
     let sql = "SELECT position, table_name, content, id, change IS 'delete', before, compared_at,
-                 coalesce(earlier_table, table_name), needs NOT NULL, identity
+                 coalesce(earlier_table, table_name), needs NOT NULL, identity, earlier_identity
                FROM circlestore__held_over
                WHERE audience = ? AND id >= ? AND id < ? AND is_voided AND error IS NULL ORDER BY id LIMIT ?";
     database.select(
@@ -406,6 +406,7 @@ fn read_listed(
                     before,
                     after,
                     identity: row.get(9)?,
+                    earlier_identity: row.get(10)?,
                 },
                 compared_at,
                 needs_migrations: row.get(8)?,

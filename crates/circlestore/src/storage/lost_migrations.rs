@@ -67,11 +67,11 @@ impl LostMigrations {
     pub fn copy(&self, database: &Database, audience: Audience, position: Position) -> Result<()> {
         let mut insert = database.connection().prepare_cached(
             "INSERT INTO circlestore__held_over
-               (audience, position, is_voided, table_name, content, needs, earlier_table, earlier_form)
-             VALUES (?, ?, FALSE, ?, ?, ?, ?, ?)",
+               (audience, position, is_voided, table_name, content, needs, earlier_table, earlier_form, identity)
+             VALUES (?, ?, FALSE, ?, ?, ?, ?, ?, ?)",
         )?;
         let (name, needs) = (audience.to_string(), Some(&self.needs));
-        let hold = |row, form| {
+        let hold = |row, form, identity| {
             let (row, needs, table, form) = match form {
                 EarlierForm::Whole(it) => (it, None, None, None),
                 EarlierForm::Partial(it) => (row, needs, Some(it.table), Some(it.content)),
@@ -79,10 +79,17 @@ impl LostMigrations {
                 EarlierForm::Unknown => (row, needs, None, Some(String::new())),
             };
             let at = row.position.0.cast_signed();
-            Ok(
-                (insert.execute((&name, at, row.table, row.content, needs, table, form)))
-                    .map(drop)?,
-            )
+            Ok((insert.execute((
+                &name,
+                at,
+                row.table,
+                row.content,
+                needs,
+                table,
+                form,
+                identity,
+            )))
+            .map(drop)?)
         };
         let rows = database.rows().loose_rows();
         Ok(rows.copy_with_earlier_forms(audience, (position, self.kept), hold)?)

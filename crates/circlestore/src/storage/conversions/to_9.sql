@@ -3,4 +3,5 @@
 -- Rows have identities. The queued writes were applied without them, so they are applied again before the next is made.
 DROP TABLE circlestore__awaited_rows;
 ALTER TABLE circlestore__held_over ADD COLUMN identity BLOB;
+ALTER TABLE circlestore__held_over ADD COLUMN earlier_identity BLOB;
 INSERT INTO circlestore__meta SELECT 'writes shown without identities', x'01' WHERE EXISTS (SELECT 1 FROM circlestore__queue);
