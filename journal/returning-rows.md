@@ -36,3 +36,6 @@ The consent is a comment in the text, and `--set-aside` only adds it. A field in
 Refusing every rebuild of a circle's table would have been three lines. But tools rebuild to add a column or drop a NOT NULL, and a flag that is always needed is always given. So the check compares constraints, and runs a new column's CHECK on its default.
 
 A parent that only admins may delete passes, although an admin need not manage the circle. She could take the rule away by a migration.
+
+A schema from before format 9 may have such a cascade already, and its admin was never asked. There the fold leaves the parent's deletes to admins, until a migration has the comment. That is a verdict,
+so the schema's history records the comment. Refusing only the deletes that would reach a protected row is impossible, since an outsider must reach the same verdict.

@@ -156,6 +156,8 @@ rules! {
     history_keeps_no_rows: NINE,
     /// When an undo brings rows back in the store, each circle gets back what their delete had set aside or nulled.
     circles_follow_undos: NINE,
+    /// Only an admin may delete a store row that cascades into circles' protected rows, unless the schema accepts that.
+    protected_rows_guard_their_parents: NINE,
     /// A migration that nulls a reference supersedes an earlier delete's record of it, as a write does.
     migrations_supersede: NINE,
     /// The fold files deleted rows, and an undo names them.

@@ -6,7 +6,8 @@
 //! deletes from.
 //!
 //! A delete in the store is never refused for what it does to a circle, since an outsider could not
-//! know. It only sets rows aside there. The rules then guard the conflicts that keep those rows.
+//! know. It only sets rows aside there. The rules then guard the conflicts that keep those rows. Where
+//! the schema alone shows that it could reach protected rows, it takes an admin or the schema's consent.
 
 use std::{collections::BTreeSet, fmt};
 
@@ -196,7 +197,7 @@ impl RowMerge<'_> {
         };
         let is_author = |id| stored.is_none_or(|row: &Row| self.fold.writer.is_named_by(&row[id]));
         if rules.let_delete(roles, is_author) {
-            return Ok(());
+            return self.permit_reaching_circles(table);
         }
         let why = match (rules.admins_delete, rules.managers_delete, self.audience) {
             (false, false, _) if rules.append => "it is append-only, so no row may be deleted",
@@ -206,6 +207,20 @@ impl RowMerge<'_> {
             (true, true, _) => "only admins and the circle's managers may delete its rows",
         };
         Err(refusal(table, why))
+    }
+
+    /// Refuses a delete in the store that could set aside circles' rows which its author may not delete.
+    fn permit_reaching_circles(&self, table: &Table) -> Result<()> {
+        if self.audience == Audience::Store
+            && !self.fold.writer.is_admin
+            && self.catalog.is_a_guarded_parent(table.id)
+            && self.fold.rules()?.protected_rows_guard_their_parents
+        {
+            let why = "its deletes cascade into circles' protected rows, so only admins may make them, \
+                       unless a migration has the comment `/* sets aside: protected rows */`";
+            return Err(refusal(table, why));
+        }
+        Ok(())
     }
 
     /// Judges the end of the conflicts that a part resolves, once its changes have been merged.

@@ -506,7 +506,7 @@ fn may_name(sql: &str, name: &str) -> bool {
 
 /// The definitions of the text at `position`, as a schema's history would hold them.
 pub(crate) fn recorded(sql: &str, position: Position) -> String {
-    self::check::checker::as_recorded(&self::parse::source::SchemaSource::new(sql), position)
+    self::check::checker::as_recorded(sql, &self::parse::source::SchemaSource::new(sql), position)
 }
 
 /// Whether the generated columns of each CREATE TABLE in a text stay within the limit that synced

@@ -1,8 +1,8 @@
 //! Refusing a cascade by which any user could remove circles' rows that their write rules protect.
 //!
 //! A delete in the store cannot be refused for a row that its author cannot see. So the parent's own delete rule is
-//! all that guards such a row. Only a text's author is held to this, so it decides no verdict, and a schema that has
-//! such a cascade can still be migrated.
+//! all that guards such a row. A text's author is refused a new such cascade. A schema from before format 9 may have one
+//! already, and there the fold leaves the parent's deletes to admins until a migration accepts it.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +13,13 @@ use super::{
 
 /// In a comment, anywhere in a schema or a migration.
 const CONSENT: &str = "sets aside: protected rows";
+
+/// What ends a text in the schema's history if it has that comment. The history keeps no other.
+const RECORDED_CONSENT: &str = "/* sets aside: protected rows */";
+
+pub(super) fn consent_in(sql: &str, source: &SchemaSource) -> Option<String> {
+    has_comment(sql, source, CONSENT).then(|| RECORDED_CONSENT.into())
+}
 
 impl Schema {
     /// Checks a schema file that is to start a store: as [`Self::check`] after [`Self::flatten`], and for what only
@@ -38,6 +45,14 @@ impl Schema {
             return Ok(());
         }
         report.conclude(sql)
+    }
+
+    /// The tables of the store whose deletes would reach protected rows, although no text has accepted that.
+    pub(crate) fn guarded_parents(&self) -> BTreeSet<TableId> {
+        match (self.history.iter()).any(|(_, text)| text.ends_with(RECORDED_CONSENT)) {
+            true => BTreeSet::new(),
+            false => self.exposed_tables().into_iter().map(|it| it.0).collect(),
+        }
     }
 
     /// Each table of the store from which someone who is no admin may delete, with each protected table of circles'

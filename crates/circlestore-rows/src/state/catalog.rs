@@ -46,6 +46,7 @@ pub(crate) struct Catalog {
     cleared: Mutex<BTreeSet<[u8; 32]>>,
     unlisted_stars: OnceLock<UnlistedStars>,
     replaced_views: OnceLock<ReplacedViews>,
+    guarded_parents: OnceLock<BTreeSet<TableId>>,
     rowid_uses: RowidUses,
 }
 
@@ -100,6 +101,7 @@ impl Catalog {
             cleared: Mutex::default(),
             unlisted_stars: OnceLock::new(),
             replaced_views: OnceLock::new(),
+            guarded_parents: OnceLock::new(),
             rowid_uses: RowidUses::default(),
         })
     }
@@ -135,6 +137,12 @@ impl Catalog {
     /// Every trigger's name and definition, in order, if any does the same. Such a one then fails when it fires.
     pub(crate) fn triggers_with_refusals(&self) -> Option<Vec<(&str, &str)>> {
         self.rowid_uses.triggers_with_refusals(&self.schema)
+    }
+
+    /// Whether a table is among the schema's [guarded parents](Schema::guarded_parents).
+    pub(crate) fn is_a_guarded_parent(&self, table: TableId) -> bool {
+        let guarded = (self.guarded_parents).get_or_init(|| self.schema.guarded_parents());
+        guarded.contains(&table)
     }
 
     pub(crate) fn installed(&self) -> bool {

@@ -8,7 +8,7 @@ use crate::{
     late_circles::fold_lagging,
 };
 
-const SCHEMA: &str = "CREATE TABLE patient (id TEXT PRIMARY KEY);
+const SCHEMA: &str = "CREATE TABLE patient (id TEXT PRIMARY KEY); /* sets aside: protected rows */
     CREATE TABLE doctor (id TEXT PRIMARY KEY);
     CREATE TABLE drug (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, slot INTEGER,
       patient TEXT REFERENCES patient ON DELETE CASCADE, doctor TEXT REFERENCES doctor ON DELETE SET NULL,

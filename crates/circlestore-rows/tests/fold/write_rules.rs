@@ -8,7 +8,7 @@ use crate::{
     late_circles::fold_lagging,
 };
 
-const SCHEMA: &str = "
+const SCHEMA: &str = "/* sets aside: protected rows */
     CREATE TABLE patient (id TEXT PRIMARY KEY, carer TEXT REFERENCES circlestore_users);
     CREATE TABLE ward ( /* delete: admins */ id TEXT PRIMARY KEY, name TEXT UNIQUE);
     CREATE TABLE event ( /* write: append */ /* merge: upsert */
@@ -201,6 +201,40 @@ fn nobody_moves_or_retries_what_she_could_not_write() {
     }));
     assert_eq!(device.judge(&entry(MAY, named.clone())), REFUSED);
     assert_eq!(device.judge(&entry(CLEO, named)), None);
+}
+
+#[test]
+fn an_older_schema_leaves_deletes_that_reach_protected_rows_to_admins_until_it_accepts_them() {
+    const CONSENT: &str = "/* sets aside: protected rows */";
+    let with_a_note = || {
+        let mut device = Device::new(&SCHEMA.replace(CONSENT, ""), &[A]);
+        device.write(&format!(
+            "INSERT INTO patient (id) VALUES ('p');
+             INSERT INTO note (circle, id, author, patient) VALUES ($A, 'n', '{BEN}', 'p')"
+        ));
+        let delete = entry(CLEO, device.draft("DELETE FROM patient").unwrap());
+        (device, delete)
+    };
+    let is_set_aside = |device: &Device| device.read("SELECT id FROM note").is_empty();
+
+    let (mut device, delete) = with_a_note();
+    assert_eq!(device.loss(&delete), REFUSED);
+    assert!(!is_set_aside(&device));
+    device.migrate(CONSENT);
+    assert_eq!(device.loss(&delete), None);
+    assert!(is_set_aside(&device));
+
+    let (mut device, mut delete) = with_a_note();
+    delete.by_admin = true;
+    assert_eq!(device.loss(&delete), None);
+
+    // An entry of format 8 keeps its verdict.
+    let (mut device, delete) = with_a_note();
+    (device
+        .rows
+        .set_formats(&[(Position::START, StoreFormat::EIGHT)]))
+    .unwrap();
+    assert_eq!(device.loss(&delete), None);
 }
 
 #[test]

@@ -130,7 +130,7 @@ impl SchemaChecker {
 
         let history = [
             &schema.history[..],
-            &[(position, as_recorded(&source, position))],
+            &[(position, as_recorded(sql, &source, position))],
         ]
         .concat();
         let loss_window = if position == Position::START {
@@ -211,11 +211,16 @@ impl SchemaChecker {
 }
 
 /// A text's definitions, as a schema's history holds them.
-pub(in crate::schema) fn as_recorded(source: &SchemaSource, position: Position) -> String {
+pub(in crate::schema) fn as_recorded(
+    sql: &str,
+    source: &SchemaSource,
+    position: Position,
+) -> String {
     source
         .definitions(position)
         .iter()
         .flat_map(|it| [it.annotated_text(), ";".to_owned()])
+        .chain(crate::schema::protected_rows::consent_in(sql, source))
         .collect()
 }
 
