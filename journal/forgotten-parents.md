@@ -10,6 +10,10 @@ replayed later gets the same conflicts, and one quiet circle held that history b
 | The history keeps a hash of each row, and the digest covers that. | Anyone can test guesses at an erased name, and there is no secret to salt it with that all readers of the store share and newcomers lack. |
 | **The list of parents is no state.** | The fold fills it from the store's deleted rows, which are forgotten on time. A late replay has no list, and reaches the same digest. |
 
+At first the list stayed in the conflict's column `parents`, so two devices could show different conflicts. It is now a table of its own, `circlestore_parents`, and the digest covers all of
+`circlestore_conflicts`. No design makes the lists alike too. Take a circle whose members are all away while the store deletes a row and forgets it: nothing that they can be sent has that row.
+Having every device drop its list at that moment would make them alike, and would leave nobody able to restore.
+
 **What it costs.** Nobody vouches for a list in a checkpoint. So a loader does not restore a parent that the publisher could not have inserted herself, and marks it `unverified`. Within the retention the restore takes it from the store's
 records, and after that a member who was there must restore. Dropping such parents was tried first, and marking them keeps the data for an admin to read.
 

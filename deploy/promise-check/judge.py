@@ -59,8 +59,7 @@ class View:
         self.circles = dict(ask("SELECT id, state FROM circlestore_circles"))
         self.members = set(ask("SELECT audience, user, role FROM circlestore_members"))
         self.outbox = ask("SELECT id, kind, state, error, content FROM circlestore_outbox ORDER BY seq")
-        # A device that gets a conflict once the store has forgotten the delete has no `parents` for it.
-        self.conflicts = ask("SELECT audience, position, ordinal, write, author, error, table_name, change, content, parts FROM circlestore_conflicts ORDER BY 1, 2, 3")
+        self.conflicts = ask("SELECT * FROM circlestore_conflicts ORDER BY audience, position, ordinal")
         self.deletions = ask("SELECT audience, position, change, table_name, content FROM circlestore_deletions")
         has_journal = ask("SELECT 1 FROM sqlite_master WHERE name = 'local__journal'")
         self.journal = {it for it, in ask("SELECT token FROM local__journal")} if has_journal else set()

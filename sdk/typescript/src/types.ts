@@ -71,7 +71,7 @@ export interface Conflict {
   change: "insert" | "update" | "delete" | null;
   /** The columns, as a JSON object. */
   content: string;
-  /** On the write's first conflict in the audience: the deleted store rows that it needs, as JSON `{table, content}[]`. */
+  /** From before format 9: the deleted store rows that it needs, as JSON. Later ones are in `circlestore_parents`. */
   parents: string | null;
   /** In how many audiences the write's conflicts must be restored together. */
   parts: number;

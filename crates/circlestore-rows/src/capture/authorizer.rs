@@ -121,7 +121,8 @@ pub(super) fn authorize(
 }
 
 fn is_whole_early(table: &str) -> bool {
-    has_prefix(table, &["circlestore_", "json_"]) && !is_one_of(table, &["circlestore_conflicts"])
+    has_prefix(table, &["circlestore_", "json_"])
+        && !is_one_of(table, &["circlestore_conflicts", "circlestore_parents"])
 }
 
 /// Whether the app is about to read a dropped column, as `SELECT *` does. It gets NULL.

@@ -19,7 +19,7 @@ use crate::{
     schema::{LATEST, TableId},
     state::{
         changes::{Bookmark, ChangedColumns},
-        deleted_parents::{CARRIED_BYTES, UNHASHED_LIST},
+        deleted_parents::CARRIED_BYTES,
         deletions::carrying,
         lost::{Lost, sql_length},
         reference_history::{PageChain, ReferenceHistory},
@@ -553,12 +553,14 @@ impl RunWriter {
 // Each takes the audience, the position and the ordinal after which to begin, and a bound on
 // positions.
 fn select_conflicts() -> String {
-    let is_too_long = format!(
-        "octet_length(content) + octet_length(parents) > {CARRIED_BYTES} AND substr(parents, 1, 2) = '{UNHASHED_LIST}'"
+    let own_copy = format!(
+        "SELECT it.parents FROM circlestore_parents AS it \
+         WHERE (it.audience, it.position, it.ordinal) = (c.audience, c.position, c.ordinal) \
+         AND octet_length(content) + octet_length(it.parents) <= {CARRIED_BYTES}"
     );
     format!(
-        "SELECT position, ordinal, write, author, error, table_name, change, content, iif({is_too_long}, NULL, parents), parts \
-         FROM circlestore_conflicts WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
+        "SELECT position, ordinal, write, author, error, table_name, change, content, coalesce(parents, ({own_copy})), parts \
+         FROM circlestore_conflicts AS c WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
          ORDER BY position, ordinal"
     )
 }

@@ -12,11 +12,12 @@ use crate::{
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 13] = [
+const BY_AUDIENCE: [(&str, &str); 14] = [
     (crate::state::removed::REMOVED, "audience"),
     (deletions::OF_THE_STORE, "audience"),
     (deletions::OF_CIRCLES, "audience"),
     ("circlestore_conflicts", "audience"),
+    ("circlestore_parents", "audience"),
     ("circlestore__lagging", "circle"),
     ("circlestore__lost", "audience"),
     ("circlestore__lost_ends", "audience"),

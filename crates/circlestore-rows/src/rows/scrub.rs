@@ -15,10 +15,11 @@ use crate::{
 };
 
 /// This crate's tables that can hold a circle's values.
-const OWN: [&str; 9] = [
+const OWN: [&str; 10] = [
     crate::state::removed::REMOVED,
     deletions::OF_CIRCLES,
     "circlestore_conflicts",
+    "circlestore_parents",
     "circlestore__changes",
     "circlestore__recent_changes",
     "circlestore__index_edits",

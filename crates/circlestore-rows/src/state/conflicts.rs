@@ -488,9 +488,10 @@ pub(crate) fn insert(connection: &Connection, row: &Row, digest: &mut Sum) -> Re
 /// The same, for a row that the digest has already.
 pub(crate) fn store(connection: &Connection, row: &Row) -> Result<()> {
     let insert = "INSERT INTO circlestore_conflicts VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
+    let row = super::deleted_parents::store_list(connection, row)?;
     connection
         .prepare_cached(insert)?
-        .execute(params_from_iter(row))?;
+        .execute(params_from_iter(&*row))?;
     Ok(())
 }
 

@@ -2,10 +2,11 @@
 //! back with them.
 //!
 //! They come from the store's [records](super::deletions), which last only for the retention. A circle that is
-//! replayed after that finds none, and must still reach the state of those who folded it at the time. So a conflict's
-//! list of parents is *no state*: no digest covers it, and no verdict depends on it.
+//! replayed after that finds none, and must still reach the state of those who folded it at the time. So a list of
+//! parents is *no state*: no digest covers it, and no verdict depends on it. It is stored in `circlestore_parents`, and
+//! takes the place of its conflict's `parents` only in memory and in checkpoints.
 //!
-//! Before format 9 they travelled in the reference history, and the lists of that time are state.
+//! Before format 9 they travelled in the reference history. The lists of that time are state, and are in that column.
 
 use std::{
     borrow::Cow,
@@ -13,6 +14,7 @@ use std::{
 };
 
 use circlestore_protocol::{Audience, Position, limits};
+use rusqlite::{Connection, OptionalExtension, params_from_iter};
 use serde_json::{Map, Value as Json};
 
 use super::{
@@ -33,7 +35,7 @@ const LIST_BYTES: usize = 8 * limits::WRITE_BYTES;
 /// A larger parent has a list to itself. A checkpoint carries that if the conflict then has no more than this.
 pub(crate) const CARRIED_BYTES: usize = 56 << 20;
 /// How a list starts that is no state. The others have no space there.
-pub(crate) const UNHASHED_LIST: &str = "[ ";
+const UNHASHED_LIST: &str = "[ ";
 /// The place of `parents` in a row of `circlestore_conflicts`.
 const PARENTS: usize = 9;
 
@@ -158,6 +160,30 @@ pub(super) fn without_unhashed_list(conflict: &[Value]) -> Cow<'_, [Value]> {
         .into(),
         None => conflict.into(),
     }
+}
+
+/// Stores the list that a conflict has, if that is no state. Returns the row for `circlestore_conflicts`.
+pub(super) fn store_list<'r>(
+    connection: &Connection,
+    conflict: &'r Row,
+) -> Result<Cow<'r, [Value]>> {
+    if let Some(list) = unhashed_list(conflict) {
+        let insert = "INSERT INTO circlestore_parents VALUES (?, ?, ?, ?)";
+        let row = (&conflict[0], &conflict[1], &conflict[2], list);
+        connection.prepare_cached(insert)?.execute(row)?;
+    }
+    Ok(without_unhashed_list(conflict))
+}
+
+/// The reverse, for a row that has left `circlestore_conflicts`.
+pub(super) fn take_list(connection: &Connection, mut conflict: Row) -> Result<Row> {
+    let delete = "DELETE FROM circlestore_parents WHERE audience = ? AND position = ? AND ordinal = ? RETURNING parents";
+    let mut delete = connection.prepare_cached(delete)?;
+    let list = delete.query_one(params_from_iter(&conflict[..3]), |it| it.get(0));
+    if let Some(list) = list.optional()? {
+        conflict[PARENTS] = Value::Text(list);
+    }
+    Ok(conflict)
 }
 
 /// Nobody has vouched for such a list in a checkpoint. So a loader marks the parents that its publisher could not have

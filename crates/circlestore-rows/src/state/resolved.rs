@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, Position};
 
 use super::{
+    deleted_parents::take_list,
     digest::Sum,
     sql,
     tables::{Tables, read_row},
@@ -34,6 +35,7 @@ impl Tables<'_> {
         let mut delete = self.connection().prepare_cached(delete)?;
         delete
             .query_and_then((audience.to_string(), sql(position)), read_row)?
+            .map(|row| take_list(self.connection(), row?))
             .collect()
     }
 
@@ -50,7 +52,7 @@ impl Tables<'_> {
             for row in
                 delete.query_and_then((audience.to_string(), sql(position), ordinal), read_row)?
             {
-                taken.push(row?);
+                taken.push(take_list(self.connection(), row?)?);
             }
         }
         Ok(taken)

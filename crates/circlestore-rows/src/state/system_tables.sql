@@ -23,6 +23,15 @@ CREATE TABLE IF NOT EXISTS circlestore_conflicts (
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
 
+-- This device's copies of the deleted store rows that those conflicts need. See deleted_parents.rs.
+CREATE TABLE IF NOT EXISTS circlestore_parents (
+  audience TEXT NOT NULL,
+  position INTEGER NOT NULL,
+  ordinal  INTEGER NOT NULL,
+  parents  TEXT NOT NULL,
+  PRIMARY KEY (audience, position, ordinal)
+) WITHOUT ROWID;
+
 -- What writes have deleted or nulled. See deletions/. `changed` is the position that last changed a record, for
 -- delta checkpoints, and `is_undoing` says that an undecided write of this device has used it. `cleared` lists the
 -- columns that such writes will take out of it.

@@ -326,11 +326,8 @@ impl Device {
     /// Both hold the same confirmed state of the audience, and their digests are true to it.
     pub fn assert_agrees(&self, other: &Self, audience: impl Into<Audience>) {
         let audience = audience.into();
-        // The digest covers `parents` where they are state.
-        let conflicts = format!(
-            "SELECT position, ordinal, write, author, error, table_name, change, content, parts
-             FROM circlestore_conflicts WHERE audience = '{audience}'"
-        );
+        let conflicts =
+            format!("SELECT * FROM circlestore_conflicts WHERE audience = '{audience}'");
         assert_eq!(self.read(&conflicts), other.read(&conflicts));
         let digest = self.rows.digest(audience).unwrap();
         assert_eq!(digest, self.rows.recompute_digest(audience).unwrap());

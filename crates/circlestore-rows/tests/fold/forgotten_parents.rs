@@ -39,7 +39,7 @@ fn a_circle_that_is_replayed_within_the_retention_has_its_rows_parents() {
         let (member, mut outsider, first) = after_the_delete(is_by_a_migration);
         join(&mut outsider, &first);
         outsider.assert_agrees(&member, A);
-        let name = "SELECT parents ->> '$[0].content.name' FROM circlestore_conflicts";
+        let name = "SELECT parents ->> '$[0].content.name' FROM circlestore_parents";
         assert_eq!(outsider.read(name), ["Zebulon"]);
     }
 }
@@ -63,8 +63,6 @@ fn a_forgotten_row_is_nowhere_in_the_store_and_a_circle_still_replays_to_the_sam
         assert_eq!(copies, 0);
 
         join(&mut outsider, &first);
-        assert_eq!(outsider.conflicts(), member.conflicts());
-        let digest = |it: &Device| it.rows.recompute_digest(A.into()).unwrap();
-        assert_eq!(digest(&outsider), digest(&member));
+        outsider.assert_agrees(&member, A);
     }
 }

@@ -58,7 +58,7 @@ fn a_circle_that_is_replayed_later_keeps_the_same_parents() {
     joiner.rows.end_lag(A, joiner.position).unwrap();
     joiner.assert_agrees(&member, A);
     assert_eq!(
-        joiner.read("SELECT value ->> 'table' FROM circlestore_conflicts, json_each(parents)"),
+        joiner.read("SELECT value ->> 'table' FROM circlestore_parents, json_each(parents)"),
         ["patient", "visit"]
     );
 }

@@ -336,7 +336,7 @@ fn an_undo_of_a_replace_sets_the_references_that_it_nulled_only_onto_the_present
 }
 
 pub const CARE: &str = "
-    CREATE TABLE patient (id TEXT PRIMARY KEY);
+    CREATE TABLE patient (id TEXT PRIMARY KEY); /* sets aside: protected rows */
     CREATE TABLE medication (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT,
         patient TEXT REFERENCES patient ON DELETE CASCADE, PRIMARY KEY (circle, id));
     CREATE TABLE dose (circle TEXT NOT NULL REFERENCES circlestore_circles, id TEXT, medication TEXT,
@@ -687,7 +687,7 @@ fn a_device_that_joins_after_the_retention_restores_a_parent_of_any_size_unless_
             assert!(restore(&mut newcomer, &delete).is_err());
             let kept =
                 "SELECT length(parents ->> '$[0].content.a') > 0, parents ->> '$[0].unverified'
-                FROM circlestore_conflicts WHERE parents NOT NULL";
+                FROM circlestore_parents";
             assert_eq!(newcomer.read(kept), ["1|1"]);
             // A member who was there still can.
             newcomer = device;

@@ -407,9 +407,7 @@ impl Story {
             let device = self.stage.device(player);
             check_rows(player, &device, judge)?;
             for audience in audiences_of(&device)? {
-                // A device that has replayed the circle late may lack `parents`.
-                let sql = "SELECT position, ordinal, write, author, error, table_name, change, content, parts \
-                           FROM circlestore_conflicts WHERE audience = ? ORDER BY position, ordinal";
+                let sql = "SELECT * FROM circlestore_conflicts WHERE audience = ? ORDER BY position, ordinal";
                 let conflicts = device.query(sql, &[audience.to_string().into()])?.rows;
                 let state = (conflicts, device.status()?.audiences[&audience].digest);
                 let first = firsts.entry(audience).or_insert_with(|| state.clone());

@@ -5,7 +5,7 @@ use rusqlite::Connection;
 
 use crate::{Device, Result, storage::suspension};
 
-const SYSTEM_TABLES: [&str; 15] = [
+const SYSTEM_TABLES: [&str; 16] = [
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
@@ -17,6 +17,7 @@ const SYSTEM_TABLES: [&str; 15] = [
     "circlestore_settings",
     "circlestore_proposals",
     "circlestore_conflicts",
+    "circlestore_parents",
     "circlestore_deletions",
     "circlestore_voided_rows",
     "circlestore_voided_authors",
