@@ -1,6 +1,6 @@
 # manual-10: after a restore, a deleted row, a conflict or a voided row loses its file
 
-Status: partly fixed. The fix brought a leak, of which one case is open.
+Status: fixed, and so is the leak that the first fix brought.
 
 **Found by** independent testing of the operator's manual.
 
@@ -24,5 +24,5 @@ The part lists the copies and not the new files, so that a first write spends no
 - To claim nothing for a lost write brings back the loss of a conflict's new photo, which is worse.
 - To wait for the circle's claim fails if none of its members returns, and a relay cannot know that there is one to wait for.
 
-A source that has the conflict from a checkpoint has not seen the part, and still claims the file if it has no other claim. `a_restore_shares_no_file_of_a_lost_copy_that_its_source_has_from_a_checkpoint` is expected to fail.
-The conflict's record would have to carry the list, which changes the digest and the checkpoints. That was not built.
+A source that has the conflict from a checkpoint has not seen the part, so it claims nothing. It only has the relay keep the file, and any device that did read the write makes the claim.
+`a_restore_shares_no_file_of_a_lost_copy_that_its_source_has_from_a_checkpoint` shows it. To carry the list in the conflict's record would have changed the digest and the checkpoints.

@@ -218,6 +218,8 @@ pub enum CheckPurpose {
     ReadBack,
     /// The one audience has resumed from this device's rows, which name the file. The claim may have been lost with the log.
     /// These are the users whom the device has seen write the reference there, each with the position of her write.
+    ///
+    /// With no audience, it asks only that the file be kept if it has lost all its claims.
     Reclaim(Vec<(UserId, Position)>),
 }
 

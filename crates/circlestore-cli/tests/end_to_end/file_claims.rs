@@ -502,10 +502,41 @@ fn a_restore_shares_no_file_with_an_audience_in_which_its_uploaders_copy_had_los
     assert!(is_a_copied_file_shared(false, true));
 }
 
-/// See `journal/bugs/manual-10-a-row-comes-back-without-its-file.md`.
 #[test]
-#[should_panic(expected = "the restore has shared the file")]
 fn a_restore_shares_no_file_of_a_lost_copy_that_its_source_has_from_a_checkpoint() {
     let is_shared = is_a_copied_file_shared(true, false);
     assert!(!is_shared, "the restore has shared the file");
+}
+
+/// Ben's write names a new photo, and loses. The backup has the photo and no claim, and the source, Ada, has the
+/// conflict as from a checkpoint. Returns what she gets for the photo.
+fn new_file_of_a_conflict_after_a_restore(has_a_witness: bool) -> Result<Vec<u8>, String> {
+    let site = Site::new();
+    let mut relay = site.relay();
+    let ada = site.store(&relay.url, WOUNDS);
+    let [ben, cleo] = ["ben", "cleo"].map(|it| ada.invite(it));
+    let file = put(&site, &ben, b"photo");
+    ben.sync();
+    transfer("backup", &site, &relay);
+    record(&ada, "store", "first");
+    record(&ben, "store", &file);
+    sync_in_turn(&[&ada, &ben, &ada, &cleo]);
+    forget_writers(&ada);
+    restore_and_restart(&site, &mut relay, &ada);
+    ada.sync();
+    if has_a_witness {
+        cleo.sync();
+    }
+    get(&ada, &file, &[])
+}
+
+#[test]
+fn a_conflicts_new_file_is_kept_through_a_restore_and_shared_once_a_reader_of_its_write_returns() {
+    // A relay says this only of a file that it keeps for good.
+    let kept = new_file_of_a_conflict_after_a_restore(false);
+    assert!(kept.unwrap_err().contains("NotAMember"));
+    assert_eq!(
+        new_file_of_a_conflict_after_a_restore(true),
+        Ok(b"photo".into())
+    );
 }

@@ -43,6 +43,9 @@ pub(crate) enum Note {
     Lost(Hash, u64),
     /// Any other fact, by its digest.
     Fact(Hash),
+    /// A restore has lost the file's claims, and nobody knows which audience had one. Like a claim it keeps the file
+    /// for good, but it lets nobody fetch it.
+    Kept,
 }
 
 impl Note {

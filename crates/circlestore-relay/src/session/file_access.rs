@@ -89,6 +89,10 @@ impl Caller {
                 {
                     is_entitled = true
                 }
+                [] if !names_some && !own.is_empty() && self.is_orphan(id, &notes).await? => {
+                    self.add_notes(id, vec![Note::Kept]).await?;
+                    file.hold_chunks().await.map_err(failed)?;
+                }
                 _ => new.clear(),
             }
         }

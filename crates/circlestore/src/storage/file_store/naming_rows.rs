@@ -1,7 +1,7 @@
 //! Finding references in values, and in the rows that are in view.
 
 use circlestore_protocol::{Audience, Position, file::FileReference};
-use circlestore_rows::{OpenedPart, RowChange, Value, schema::quote};
+use circlestore_rows::{Loss, OpenedPart, RowChange, Value, schema::quote};
 use data_encoding::HEXLOWER_PERMISSIVE;
 
 use crate::{
@@ -49,22 +49,25 @@ pub(super) fn references_written(part: &OpenedPart) -> impl Iterator<Item = File
     })
 }
 
-/// Gives each reference in an audience's conflicts and deleted rows, with the position of its record.
+/// Gives each reference in an audience's conflicts and deleted rows, with the position of its record, and whether that
+/// is a change of a write that has lost. Every other record is of a write that has applied.
 pub(super) fn for_each_recorded(
     database: &Database,
     audience: Audience,
-    mut visit: impl FnMut(FileReference, Position) -> Result<()>,
+    mut visit: impl FnMut(FileReference, Position, bool) -> Result<()>,
 ) -> Result<()> {
-    let sql = "SELECT position, coalesce(unhex(atom), atom) FROM (
-                 SELECT position, content FROM circlestore_conflicts WHERE audience = ?1 UNION ALL
-                 SELECT position, content FROM circlestore_deletions WHERE audience = ?1
+    let sql = "SELECT position, coalesce(unhex(atom), atom), error FROM (
+                 SELECT position, content, iif(change IS NULL, '', error) AS error
+                 FROM circlestore_conflicts WHERE audience = ?1 UNION ALL
+                 SELECT position, content, '' FROM circlestore_deletions WHERE audience = ?1
                ), json_tree(iif(json_valid(content), content)) WHERE type = 'text'";
     let mut select = database.connection().prepare(sql)?;
     let mut rows = select.query([audience.to_string()])?;
     while let Some(row) = rows.next()? {
         let position = Position(row.get::<_, i64>(0)? as u64);
+        let error = row.get_ref(2)?.as_str().unwrap_or_default();
         references_in(row.get_ref(1)?.as_bytes().unwrap_or_default())
-            .try_for_each(|file| visit(file, position))?;
+            .try_for_each(|file| visit(file, position, Loss::named(error).is_some()))?;
     }
     Ok(())
 }

@@ -77,6 +77,9 @@ enum Ground {
     Writers,
     /// Its uploader named the file here first. That write may have lost, so the claim stands only if the file has no other.
     FirstWrite,
+    /// A lost write names it, and this device has that conflict from a checkpoint. The write may have been the file's
+    /// first, or a copy that shared nothing. So nothing is claimed, and relays are only asked to keep the file.
+    Unknown,
 }
 
 impl Ground {
@@ -112,6 +115,8 @@ pub(crate) fn begin(database: &Database, resumed: Resumed) -> Result<()> {
     let seen: Vec<(Vec<u8>, Vec<u8>, bool)> =
         database.select(sql, [audience.to_string()], |row| row.try_into())?;
     let (mut written, mut copied) = (BTreeSet::new(), BTreeSet::new());
+    // The first writes that the source has read, though perhaps only in a checkpoint.
+    let mut firsts = BTreeSet::new();
     for (file, writer, is_first) in seen {
         let (file, ((user, position), naming)): (FileId, Writing) =
             (decode(&file)?, decode(&writer)?);
@@ -122,23 +127,27 @@ pub(crate) fn begin(database: &Database, resumed: Resumed) -> Result<()> {
         let is_a_copy = naming == Naming::Copy || !is_first;
         if is_a_copy && position <= cut {
             copied.insert(file);
-        } else if is_first && user == file.uploader && (is_source || position > cut) {
-            add(file, Ground::FirstWrite)?;
+        } else if is_first && user == file.uploader {
+            match is_source || position > cut {
+                true => add(file, Ground::FirstWrite)?,
+                false => drop(firsts.insert((file, position))),
+            }
         }
-    }
-    if !is_source && copied.is_empty() {
-        return Ok(());
     }
     let add_applied = |file: FileId| match is_source || copied.contains(&file) {
         true => add(file, Ground::Writers),
         false => Ok(()),
     };
-    naming_rows::for_each(database, Some(audience), |file, _| add_applied(file.id()))?;
-    naming_rows::for_each_recorded(database, audience, |file, position| {
-        // A record that the reference's own write has left is that of its loss.
-        match written.contains(&(file.id(), position)) {
-            true => Ok(()),
+    if is_source || !copied.is_empty() {
+        naming_rows::for_each(database, Some(audience), |file, _| add_applied(file.id()))?;
+    }
+    naming_rows::for_each_recorded(database, audience, |file, position, has_lost| {
+        let naming = (file.id(), position);
+        match has_lost {
             false => add_applied(file.id()),
+            true if firsts.contains(&naming) => add(file.id(), Ground::FirstWrite),
+            true if is_source && !written.contains(&naming) => add(file.id(), Ground::Unknown),
+            true => Ok(()),
         }
     })
 }
@@ -166,7 +175,7 @@ pub(crate) fn due(database: &Database, by: i64, most: usize) -> Result<Vec<Check
         let writers = sharing.map(|it| it.0).take(NAMED_WRITERS).collect();
         let request = FileCheck {
             file: id,
-            claims: vec![audience],
+            claims: Vec::from_iter((slot != Ground::Unknown.id(id, audience)).then_some(audience)),
             purpose: CheckPurpose::Reclaim(writers),
         };
         Ok(Check { slot, request })
