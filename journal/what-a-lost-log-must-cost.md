@@ -60,6 +60,10 @@ The latecomer returns the same add in both. To apply it lets a removed member re
 **A device's backup sends an item that its original showed as `rejected` (K19).** In one history the original is destroyed with the item still queued. In the other the item is rejected, the notice is logged and lost unread, and then the original is destroyed.
 The backup and the relay are the same in both. To send the item breaks P24 in the second. To end it as `unknown` gives up, in the first, an item that was never sent. The product sends it.
 
+**A revoked device keeps the rows that lost writes changed (L22).** In one history another reader of the lost write returns later. In the other there is none. The revoked device holds the same in both.
+To erase those rows destroys the last copy of a saved write in the second, and to keep them leaves it, in the first, rows that it had already read. Sealing them for the members would not help, since a revoked device can log nothing.
+The product keeps them. A full checkpoint does not say which of its rows are new, and a migration can change any. After either the same holds of every row, so it keeps all.
+
 **A relay on loopback takes a wrong place for a new mirror (known-28).** An empty folder with an empty place is both a first start and a lost disk with a mistyped place. A relay must start in both, or ask for the operator's word in both.
 A relay for real users asks, by `create-mirror`. One on loopback starts, because the released manual says so. It now [never calls another store unknown](operators-warnings.md#a-mirror-that-was-founded-unasked), so the mistake costs time, and no data of the true mirror's.
 
@@ -75,10 +79,7 @@ A relay for real users asks, by `create-mirror`. One on loopback starts, because
 | A circle's copy is only listed if it has used a lost column. | K7 | Carrying it over without the column, and listing only those values. | A copy's digest must be rebuilt under another schema. |
 | A list cannot be restored a retention after the restart. | voided-2 | The relay keeping each resume's checkpoint for good. | Deleted rows outlast the retention there. |
 | A delete that returns before its row's insert is only a conflict. | returned-6 | A record of the delete, which the returning insert then meets. | A new rule in the fold. |
-| A revoked device keeps the rows that lost writes changed. | L22 | Sealing its list for the members, and erasing it once the relay has that. | A way for a revoked device to log something. |
-| It keeps all rows if it was far ahead, or had loaded a full checkpoint. | L22 | An unbounded journal of changed keys, filled by comparing at each load. | Space and time on every device. |
 | A moved row lacks its file. | retest-4 | Checkpoints carrying who wrote each reference. | Bytes for each reference, and a new format of checkpoints. |
-| A file is shared with an audience in which its write had lost. | manual-10 | A conflict's record listing its copied files. | A change to the digest and to checkpoints. |
 | A copy's write ends as `unknown`. | L16 | Checkpoints carrying the ids of each author's writes since the backup. | [Megabytes in each](listed-writes.md#options). |
 
-Each of these is a new mechanism in resuming, which has had 168 bugs. A [mirror](../docs/operating/mirror.md) avoids them all.
+All of these keep the data, and fail by name. Each remedy is a new mechanism in resuming, which has had 168 bugs. A [mirror](../docs/operating/mirror.md) avoids them all.

@@ -1,6 +1,6 @@
 # L22: after a restore, a revoked device keeps all the rows of the store
 
-Status: partly fixed. It keeps the rows that the lost writes changed. It keeps all if it has loaded a full checkpoint since the cut, or is more than its journal ahead.
+Status: fixed where the device can tell. It keeps the rows that lost writes changed, and all where it cannot tell, [as it must](../what-a-lost-log-must-cost.md#one-of-two-costs-is-unavoidable).
 
 **Found by** reading the limits in the docs.
 
@@ -8,8 +8,12 @@ Status: partly fixed. It keeps the rows that the lost writes changed. It keeps a
 
 **Cause.** Only keepers noted which rows of the store had changed, and each full checkpoint emptied those notes for a circle.
 
-**Fix.** Every device keeps hashes of the keys of its latest changes, in 128 KiB (`state/recent_changes.rs`). A delta checkpoint adds the keys of its rows. A full one does not say which rows are new, and a journal with no bound would cost every device space for a rare event. See [the design](../restoring-lost-changes.md).
+**Fix.** Every device keeps hashes of the keys of the rows that it has seen change within the retention (`state/recent_changes.rs`). A delta checkpoint adds the keys of its rows.
+When rows are listed, those that are not in the journal are marked, and a device that is shut out erases them. See [the design](../restoring-lost-changes.md).
 
-**Test.** `a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with_checkpoints`, in `attacks/voided_rows.rs`, and `a_device_that_loads_a_delta_checkpoint_knows_which_rows_it_has_left_alone`. The rest is an expected failure in `attacks/resuming/gaps.rs`.
+The first fix had a journal of 128 KiB, which overflowed after 32,000 changes. It also kept all of a list that had not been compared yet.
+To erase what the journal cannot speak for was built, and dropped: after a full checkpoint that can destroy the last copy of a saved write.
 
-**Cost.** One hash for each changed row, and one more page written in each transaction that folds.
+**Test.** The tests of revoked devices in `attacks/voided_rows.rs`, and `a_device_that_loads_a_delta_checkpoint_knows_which_rows_it_has_left_alone`.
+
+**Cost.** Four bytes for each row that has changed within the retention, and about 40 for each transaction that was the last to change one.

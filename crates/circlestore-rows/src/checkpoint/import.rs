@@ -280,7 +280,13 @@ impl Import {
         }
         rows.forget_changes(audience, through)?;
         if self.load.has_full_checkpoint() {
-            crate::state::recent_changes::note_unknown(rows.connection(), audience, through)?;
+            let now_ms = rows.unix_ms();
+            crate::state::recent_changes::note_unknown(
+                rows.connection(),
+                audience,
+                through,
+                now_ms,
+            )?;
         }
         rows.note_unrecorded(audience)?;
         if (mode, audience) == (ImportMode::Install, Audience::Store) {

@@ -204,7 +204,7 @@ impl Rows {
     ) -> Result<Result<(), LossDetail>> {
         // What is in memory from here on is then the migration's alone.
         self.digests.flush(&self.connection)?;
-        self.changes.flush(&self.connection)?;
+        (self.changes).flush(&self.connection, self.entropy.unix_ms())?;
         self.sequences().save()?;
         self.flush_feeds()?;
         let had_small_rowids = stored_rowids::tables_with_small_rowids(self.tables())?;

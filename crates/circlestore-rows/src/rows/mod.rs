@@ -316,7 +316,7 @@ impl Rows {
     /// All that a commit does to the tables that [`Self::hash_of_records`] covers.
     fn flush_records(&mut self) -> Result<()> {
         self.digests.flush(&self.connection)?;
-        self.changes.flush(&self.connection)?;
+        (self.changes).flush(&self.connection, self.entropy.unix_ms())?;
         self.sequences().save()?;
         self.flush_feeds()?;
         self.index_edits.flush(&self.connection)?;

@@ -137,11 +137,16 @@ impl Changes {
         self.tracked.remove(&audience);
     }
 
-    pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
+    pub(crate) fn flush(&mut self, connection: &Connection, unix_ms: u64) -> Result<()> {
+        self.save_tracked(connection)?;
+        self.recent.flush(connection, unix_ms)
+    }
+
+    fn save_tracked(&mut self, connection: &Connection) -> Result<()> {
         for (audience, batch) in std::mem::take(&mut self.tracked) {
             batch.map_or(Ok(()), |mut batch| batch.save(connection, audience))?;
         }
-        self.recent.flush(connection)
+        Ok(())
     }
 
     /// Starts noting which rows change after `from`, the audience's position now, unless that is
@@ -187,7 +192,7 @@ impl Changes {
         audience: Audience,
         through: Position,
     ) -> Result<()> {
-        self.flush(tables.connection())?;
+        self.save_tracked(tables.connection())?;
         if audience != Audience::Store {
             Losses::new(tables).prune_lost(audience, through)?;
         }

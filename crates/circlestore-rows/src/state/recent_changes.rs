@@ -2,20 +2,21 @@
 //!
 //! A device that loses an audience after a restore must keep the rows of lost writes, and no others. The
 //! [journal for checkpoints](super::changes) cannot always tell which those are: most devices keep none for the store,
-//! and each full checkpoint empties it. This one is on every device, has a fixed size, and holds only hashes of keys.
+//! and each full checkpoint empties it. This one is on every device, and holds only hashes of keys.
+//!
+//! It has every row that the device has seen change within the retention, and at least its latest 128 KiB of hashes.
+//! It cannot answer for a position that is older, or is before a full checkpoint, which does not say which rows are new.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
-use rusqlite::Connection;
+use rusqlite::{Connection, OptionalExtension};
 
-use super::sql;
+use super::{deletions::forgetting, sql};
 use crate::{Result, order::SortKey, schema::TableId, value::pack};
 
-/// The journal keeps about this much.
-const MOST_BYTES: i64 = 128 << 10;
-/// It drops this much at a time, so that few commits pay for that.
-const DROPPED_BYTES: i64 = 8 << 10;
+/// So much of the latest is kept whatever its age, and the journal grows by at least so much between compactions.
+const LEAST_BYTES: i64 = 128 << 10;
 /// What a row takes besides its audience and its hashes.
 const ROW_BYTES: usize = 16;
 
@@ -39,19 +40,22 @@ impl RecentChanges {
     ) {
         let (last, hashes) = self.0.entry(audience).or_default();
         *last = position;
-        let room = MOST_BYTES as usize - hashes.len();
-        hashes.extend(keys.flatten().take(room));
+        hashes.extend(keys.flatten());
     }
 
     pub(crate) fn forget(&mut self, audience: Audience) {
         self.0.remove(&audience);
     }
 
-    pub(crate) fn flush(&mut self, connection: &Connection) -> Result<()> {
+    pub(crate) fn flush(&mut self, connection: &Connection, unix_ms: u64) -> Result<()> {
         for (audience, (position, hashes)) in std::mem::take(&mut self.0) {
             if !hashes.is_empty() {
-                let is_whole = hashes.len() < MOST_BYTES as usize;
-                append(connection, audience, position, is_whole.then_some(&hashes))?;
+                append(
+                    connection,
+                    (audience, position),
+                    Some(&hashes),
+                    unix_ms.cast_signed(),
+                )?;
             }
         }
         Ok(())
@@ -63,8 +67,9 @@ pub(crate) fn note_unknown(
     connection: &Connection,
     audience: Audience,
     through: Position,
+    unix_ms: u64,
 ) -> Result<()> {
-    append(connection, audience, through, None)
+    append(connection, (audience, through), None, unix_ms.cast_signed())
 }
 
 /// The rows that have changed after a position, unless that is not known.
@@ -83,27 +88,96 @@ pub(crate) fn after(
 
 fn append(
     connection: &Connection,
-    audience: Audience,
-    position: Position,
+    (audience, position): (Audience, Position),
     hashes: Option<&[u8]>,
+    now: i64,
 ) -> Result<()> {
     let audience = audience.to_string();
-    let bytes = (ROW_BYTES + audience.len() + hashes.map_or(0, <[u8]>::len)) as i64;
     let last = "SELECT coalesce(max(bytes_so_far), 0) FROM circlestore__recent_changes";
     let before: i64 = (connection.prepare_cached(last)?).query_one([], |row| row.get(0))?;
-    let insert = "INSERT INTO circlestore__recent_changes VALUES (?, ?, ?, ?)";
-    let row = (before + bytes, audience, sql(position), hashes);
+    let after = before + (ROW_BYTES + audience.len() + hashes.map_or(0, <[u8]>::len)) as i64;
+    let insert = "INSERT INTO circlestore__recent_changes VALUES (?, ?, ?, ?, ?)";
+    let row = (after, audience, sql(position), hashes, now);
     connection.prepare_cached(insert)?.execute(row)?;
 
-    let start = before + bytes - MOST_BYTES;
-    if start > 0 && before / DROPPED_BYTES != (before + bytes) / DROPPED_BYTES {
+    let has_passed = |step: i64| before / step != after / step;
+    if has_passed(LEAST_BYTES) {
+        let expired = [
+            after - LEAST_BYTES,
+            now - forgetting::retention_ms(connection)?,
+        ];
         for statement in [
-            "REPLACE INTO circlestore__recent_changes SELECT 0, '', coalesce(max(position), 0), NULL \
-             FROM circlestore__recent_changes WHERE bytes_so_far <= ?",
-            "DELETE FROM circlestore__recent_changes WHERE bytes_so_far BETWEEN 1 AND ?",
+            "REPLACE INTO circlestore__recent_changes SELECT 0, '', coalesce(max(position), 0), NULL, 0 \
+             FROM circlestore__recent_changes WHERE bytes_so_far = 0 OR bytes_so_far < ? AND noted_at < ?",
+            "DELETE FROM circlestore__recent_changes WHERE bytes_so_far > 0 AND bytes_so_far < ? AND noted_at < ?",
         ] {
-            connection.prepare_cached(statement)?.execute([start])?;
+            connection.execute(statement, expired)?;
+        }
+        // The step grows with the journal, so that a change pays for no more than a few hashes' compaction.
+        let size = "SELECT coalesce(sum(length(hashes)), 1) FROM circlestore__recent_changes";
+        let size: i64 = connection.query_one(size, [], |row| row.get(0))?;
+        if has_passed(LEAST_BYTES.max(1 << size.ilog2())) {
+            compact(connection)?;
         }
     }
     Ok(())
+}
+
+/// Keeps only the last change of each row, so that busy rows do not make the journal grow.
+fn compact(connection: &Connection) -> Result<()> {
+    let mut earlier = connection.prepare(
+        "SELECT bytes_so_far, audience, hashes FROM circlestore__recent_changes
+         WHERE bytes_so_far < ? AND hashes NOT NULL ORDER BY bytes_so_far DESC LIMIT 1",
+    )?;
+    let mut delete =
+        connection.prepare("DELETE FROM circlestore__recent_changes WHERE bytes_so_far = ?")?;
+    let mut update = connection
+        .prepare("UPDATE circlestore__recent_changes SET hashes = ? WHERE bytes_so_far = ?")?;
+    let (mut seen, mut place) = (BTreeMap::<String, BTreeSet<KeyHash>>::new(), i64::MAX);
+    while let Some(batch) = earlier
+        .query_one([place], |row| row.try_into())
+        .optional()?
+    {
+        let (audience, hashes): (String, Vec<u8>);
+        (place, audience, hashes) = batch;
+        let seen = seen.entry(audience).or_default();
+        let lasts = hashes.as_chunks().0.iter().filter(|it| seen.insert(**it));
+        let lasts = Vec::from_iter(lasts.flatten().copied());
+        if lasts.is_empty() {
+            delete.execute([place])?;
+        } else if lasts.len() < hashes.len() {
+            update.execute((lasts, place))?;
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn busy_rows_do_not_make_the_journal_grow_and_a_quiet_one_stays_for_the_retention() {
+        let connection = Connection::open_in_memory().unwrap();
+        (connection.execute_batch(include_str!("system_tables.sql"))).unwrap();
+        let mut journal = RecentChanges::default();
+        let mut change = |position, keys: std::ops::Range<u32>, unix_ms| {
+            journal.note(
+                (Audience::Store, Position(position)),
+                keys.map(u32::to_le_bytes),
+            );
+            journal.flush(&connection, unix_ms).unwrap();
+            let known = after(&connection, Audience::Store, Position::START);
+            known.unwrap().map(|it| it.len())
+        };
+        change(1, 0..1, 0);
+        for position in 2..100 {
+            assert_eq!(change(position, 1..10_001, 0), Some(10_001));
+        }
+        let size = "SELECT sum(length(hashes)) FROM circlestore__recent_changes";
+        let size: i64 = connection.query_one(size, [], |row| row.get(0)).unwrap();
+        assert!(size < 2 * LEAST_BYTES);
+        let later = forgetting::retention_ms(&connection).unwrap() as u64 + 1;
+        assert_eq!(change(100, 1..40_001, later), None);
+    }
 }

@@ -184,7 +184,7 @@ CREATE TABLE IF NOT EXISTS circlestore__recent_changes (
   audience TEXT NOT NULL,
   position INTEGER NOT NULL,
   hashes BLOB
-);
+, noted_at INTEGER NOT NULL DEFAULT 0);
 
 -- The conflicts that were resolved meanwhile: by the write at which position, and from which.
 CREATE TABLE IF NOT EXISTS circlestore__resolved (

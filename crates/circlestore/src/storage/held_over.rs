@@ -62,6 +62,9 @@ pub(crate) fn keep(database: &Database, audience: Audience, position: Position) 
                      WHERE audience = ?1 AND table_name NOT NULL";
     database.run(conflicts, (&name, at))?;
     lost_changes::note_copy(database, audience, position, first_id)?;
+    if missing_authors::are_in_view(database, audience)? {
+        lost_changes::mark_untouched(database, audience)?;
+    }
     list(database, audience)?;
     let earlier = awaited(database)?.get(&audience).copied();
     set_awaited(database, audience, earlier.max(Some(position)))
@@ -148,7 +151,8 @@ pub(crate) fn dismiss(database: &Database, audience: Audience) -> Result<bool> {
 /// Erases what is held over of an audience that the device has lost, unless the log may lack it. With the store it
 /// loses all.
 pub(crate) fn forget(database: &Database, audience: Audience) -> Result<()> {
-    let sql = "DELETE FROM circlestore__held_over WHERE (?1 IN ('store', audience) OR error IS ?2) AND is_voided <> 2";
+    let sql = "DELETE FROM circlestore__held_over WHERE (?1 IN ('store', audience) OR error IS ?2)
+               AND (is_voided <> 2 OR is_untouched AND compared_at IS NULL)";
     database.run(sql, (audience.to_string(), STRAY))?;
     lost_changes::forget_copy(database, audience)?;
     returned_sums::forget(database, audience)?;

@@ -260,9 +260,9 @@ fn loss_record(audience: Audience) -> String {
     format!("start of the loss in {audience}")
 }
 
-/// For a copy that will never be compared, since the device is losing the audience: drops all that no lost write can
-/// have touched. The store's changes are not tracked on most devices, so its rows all stay.
-pub(crate) fn narrow(database: &Database, audience: Audience) -> Result<()> {
+/// Marks the rows of a new copy that no lost write can have changed. The device may lose the audience before the copy is
+/// compared, and then erases those. Only the rows in view can tell.
+pub(super) fn mark_untouched(database: &Database, audience: Audience) -> Result<()> {
     let copy = database.get::<HeldCopy>(&record(audience))?;
     let Some((copy, sure)) = copy.zip(database.get::<Position>(&loss_record(audience))?) else {
         return Ok(());
@@ -271,7 +271,7 @@ pub(crate) fn narrow(database: &Database, audience: Audience) -> Result<()> {
     if copy.ids.end != next_id(database)? {
         return Ok(());
     }
-    let sql = "DELETE FROM circlestore__held_over WHERE audience = ?1 AND id >= ?2
+    let sql = "UPDATE circlestore__held_over SET is_untouched = TRUE WHERE audience = ?1 AND id >= ?2
                AND (change = 'delete' AND position <= ?3 OR error NOT NULL AND (table_name, content) NOT IN
                  (SELECT table_name, content FROM circlestore_conflicts
                   WHERE audience = ?1 AND position > ?3 AND table_name NOT NULL))";
@@ -284,10 +284,25 @@ pub(crate) fn narrow(database: &Database, audience: Audience) -> Result<()> {
     let Some(changed) = changed.filter(|_| copy.last_migration <= Some(sure)) else {
         return Ok(());
     };
-    for_each_listed(database, audience, copy.ids, |it| match &it.change.after {
-        Some(row) if changed.lack(row)? => remove(database, it.id),
-        Some(_) | None => Ok(()),
-    })
+    let mut rows = database.connection().prepare(
+        "SELECT position, table_name, content, id FROM circlestore__held_over
+         WHERE audience = ? AND id >= ? AND error IS NULL AND change IS NULL",
+    )?;
+    let mut rows = rows.query((audience.to_string(), copy.ids.start))?;
+    let mut untouched = Vec::<i64>::new();
+    while let Some(row) = rows.next()? {
+        if changed.lack(&loose_row(audience, row)?)? {
+            untouched.push(row.get(3)?);
+        }
+    }
+    let mark = "UPDATE circlestore__held_over SET is_untouched = TRUE WHERE id = ?";
+    (untouched.into_iter()).try_for_each(|id| database.run(mark, [id]).map(drop))
+}
+
+/// Comes with each loss, which may reach further back than the one for which rows were marked.
+pub(crate) fn forget_marks(database: &Database) -> Result<()> {
+    let sql = "UPDATE circlestore__held_over SET is_untouched = FALSE WHERE is_untouched";
+    database.run(sql, []).map(drop)
 }
 
 /// Drops the listed changes that the rows in view have.

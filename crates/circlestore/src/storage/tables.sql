@@ -192,7 +192,7 @@ CREATE TABLE circlestore__held_over (
   needs         BLOB,
   earlier_table TEXT,
   earlier_form  TEXT
-, identity BLOB, earlier_identity BLOB);
+, identity BLOB, earlier_identity BLOB, is_untouched INTEGER NOT NULL DEFAULT FALSE);
 CREATE INDEX circlestore__held_over_by_audience ON circlestore__held_over (audience);
 CREATE VIEW circlestore_voided_rows AS
   SELECT audience, position, table_name, content, error, change, before, obstacle FROM circlestore__held_over WHERE is_voided;

@@ -377,6 +377,39 @@ fn a_revoked_device_lists_only_the_touched_rows_of_the_store_or_of_a_circle_with
 }
 
 #[test]
+fn a_revoked_device_that_is_far_ahead_of_the_source_keeps_each_lost_row_and_no_other() {
+    for is_in_circle in [false, true] {
+        let lost = [
+            "UPDATE item SET a = 1 WHERE id = 'p'",
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 33000)
+             INSERT INTO memo SELECT $, i, NULL FROM n",
+        ];
+        let (mut stage, [_, _, cleo], _) = after_losing(is_in_circle, &lost);
+        revoke(&mut stage, &cleo);
+        try_sync(&mut stage, &[&cleo]);
+        assert!(cleo.status().unwrap().revoked);
+        let listed = texts(&cleo, LISTED);
+        assert_eq!((listed.len(), listed.last()), (33_001, Some(&"p".into())));
+    }
+}
+
+#[test]
+fn a_device_that_is_revoked_before_it_has_compared_its_list_keeps_no_untouched_row() {
+    let (mut stage, [_, ben, _], _) =
+        after_losing(false, &["UPDATE item SET a = 1 WHERE id = 'p'"]);
+    // It follows the resume, which lists all its rows, and is cut off before it has read the store again.
+    let has_listed_all = (1..50).any(|steps| {
+        stage.crash_after(&ben, steps, |_, _| {});
+        texts(&ben, LISTED).len() > 1
+    });
+    assert!(has_listed_all);
+    revoke(&mut stage, &ben);
+    try_sync(&mut stage, &[&ben]);
+    assert!(ben.status().unwrap().revoked);
+    assert_eq!(texts(&ben, LISTED), ["p"]);
+}
+
+#[test]
 fn rows_that_need_a_lost_migration_are_restored_although_others_ran_before_it_was_made_again() {
     const LOST: &str = "ALTER TABLE item ADD c";
     for (other, restored) in [

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 use super::{batch::ReceiveBatch, sequences, verdicts};
 use crate::{
     AudienceState, Event, Result,
-    storage::{CheckpointState, Sql, held_over, lost_changes, missing_authors},
+    storage::{CheckpointState, Sql, held_over, missing_authors},
     sync::{
         body::PartBody,
         copies::{hidden_circles, listed_writes},
@@ -310,7 +310,6 @@ pub(in crate::sync) fn purge(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> 
     if missing_authors::are_in_view(batch.database, circle.into())? {
         let position = batch.database.progress().data.position;
         held_over::keep(batch.database, circle.into(), position)?;
-        lost_changes::narrow(batch.database, circle.into())?;
     }
     held_over::forget(batch.database, circle.into())?;
     batch.database.rows_mut().purge(circle)?;

@@ -203,6 +203,7 @@ fn note_what_may_be_lost(
 ) -> Result<()> {
     batch.take_writes_off()?;
     missing_authors::note_gone_after(batch.database, shared)?;
+    lost_changes::forget_marks(batch.database)?;
     // A backup from the middle of an earlier recovery lacks the checkpoints that held a circle's older writes.
     let mut resumes = batch.sync_state.rosters.resumes(Audience::Store).iter();
     let earlier = resumes.rfind(|it| it.position <= sure);

@@ -129,7 +129,6 @@ pub(in crate::sync) fn list_before_the_end(batch: &mut ReceiveBatch<'_>) -> Resu
     if missing_authors::are_in_view(batch.database, Audience::Store)? {
         let position = batch.database.rows_position()?;
         held_over::keep(batch.database, Audience::Store, position)?;
-        lost_changes::narrow(batch.database, Audience::Store)?;
     }
     Ok(())
 }

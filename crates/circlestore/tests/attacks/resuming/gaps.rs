@@ -5,9 +5,7 @@ use circlestore::{Allow, ItemState, Value};
 use crate::{
     recovery::with_code,
     restores::{self, TAKE, with_team},
-    resuming::{
-        LEFT, NOTES, VOIDED, note, outcome, restore, resume, settle, stock, texts, try_sync, write,
-    },
+    resuming::{LEFT, NOTES, note, outcome, restore, resume, settle, texts, try_sync, write},
     stage::{column, run},
 };
 
@@ -107,28 +105,5 @@ fn a_change_comes_back_that_is_reported_after_an_admin_has_joined_by_her_paper_k
         outcome(&phone, take).0,
         ItemState::Applied,
         "the link is dropped"
-    );
-}
-
-/// L22.
-#[test]
-#[should_panic(expected = "it keeps them all")]
-fn a_revoked_device_that_is_far_ahead_of_the_source_keeps_no_row_from_the_backup() {
-    let (mut stage, [ada, ben, cleo], _) = with_team();
-    let backup = stage.engine.backup();
-    run(&cleo, &stock("masks"));
-    run(
-        &cleo,
-        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 33000)
-                INSERT INTO stock (id) SELECT i FROM n",
-    );
-    stage.sync(&[&cleo]);
-    resume(&mut stage, &backup, &[&ben]);
-    ada.revoke(&[cleo.user().unwrap()], &[]).unwrap();
-    try_sync(&mut stage, &[&ada, &cleo]);
-    assert!(cleo.status().unwrap().revoked);
-    assert!(
-        !texts(&cleo, VOIDED).contains(&"gloves".into()),
-        "it keeps them all"
     );
 }
