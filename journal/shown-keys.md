@@ -43,4 +43,16 @@ A lie costs no more than the relay's deleting the ciphertext. The settling entry
 - One opening for each circle that a departure concerns, even if nobody writes there again.
 - A device that signs out and never syncs again keeps its seed.
 - A revocation stays open for as long as one of its circles has members who never sync.
-- Using a replacement code is still final. Its user has said that her devices are gone.
+
+## Replacement codes
+
+Using one was final at first, since its user has said that her devices are gone. But the old phone or a paper key may be in a drawer, and it erased the last keys when it next synced.
+Every such use is now a provisional revocation, because the new device sees no circle and cannot tell whether one is needed.
+
+| way back | outcome |
+| --- | --- |
+| A third span with the first one's keys | Every old device would belong to two spans, which each check of a snapshot rules out. |
+| Reinstating also ends the new devices | That is a revocation again, and would need its own consent, ranks and way back. |
+| **An admin revokes the new devices as any others, and then reinstates** | The old span opens again, and the new one stays inside it, so each question about that time keeps its answer. |
+
+A snapshot must not let a device of the reopened span descend from one of the inner span, since an admin can make up those.

@@ -78,10 +78,16 @@ impl StoreRoster {
                 .filter(|at| it.confirmed.is_none() && *at <= position);
             end.is_some_and(|at| self.rules_at(at).holds_outlast_suspensions_and_snapshots)
         };
+        let is_of_a_past_interlude = |it: &Hold| {
+            let interlude = self
+                .user(user)
+                .and_then(|user| user.interlude_at(it.span.from));
+            interlude.is_some_and(|it| !it.holds(position))
+        };
         let holds = self.record.holds.of(user);
-        let hold = holds
-            .iter()
-            .rfind(|it| it.span.from <= position && !is_lifted(it))?;
+        let hold = holds.iter().rfind(|it| {
+            it.span.from <= position && !is_lifted(it) && !is_of_a_past_interlude(it)
+        })?;
         (self.span_of(user, position)?.from <= hold.span.from).then_some(hold)
     }
 

@@ -724,7 +724,7 @@ impl Rosters {
         let record = match roster.audience {
             Audience::Store => {
                 if let Change::Store(change) = change {
-                    let provisional = snapshot::is_provisional(roster)
+                    let provisional = (self.store.is_provisional(roster))
                         .then(|| self.store.as_provisional(author, change));
                     self.store.enact(author, change, position);
                     if let Some(revocation) = provisional.flatten() {

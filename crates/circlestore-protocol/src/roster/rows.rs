@@ -260,12 +260,19 @@ impl Rosters {
             }
             Change::Store(
                 StoreChange::Age(_)
-                | StoreChange::Join { .. }
                 | StoreChange::Invite {
                     invitee: crate::Invitee::PaperKey,
                     ..
                 },
             ) => keys.push(Key::Seniority),
+            Change::Store(StoreChange::Join { .. }) => {
+                keys.push(Key::Seniority);
+                keys.extend(
+                    self.store
+                        .is_provisional(roster)
+                        .then_some(Key::Provisionals),
+                )
+            }
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
             Change::Store(StoreChange::Grant { user, .. }) => keys.push(Key::InviteMarks(*user)),
             Change::Store(StoreChange::Revoke { users, .. }) => {

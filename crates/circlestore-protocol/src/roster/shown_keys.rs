@@ -194,10 +194,17 @@ impl Rosters {
             Change::Store(StoreChange::Settle(at)) => {
                 require(!self.awaits_keys(at, old), Denial::Stale)
             }
-            Change::Store(StoreChange::Reinstate(at)) => require(
-                self.awaits_keys(at, old) && !self.would_return_to_later_keys(author, at),
-                Rejection::Superseded,
-            ),
+            Change::Store(StoreChange::Reinstate(at)) => {
+                require(
+                    self.awaits_keys(at, old) && !self.would_return_to_later_keys(author, at),
+                    Rejection::Superseded,
+                )?;
+                let mut forfeited = self.store.forfeited_by(at).into_iter();
+                require(
+                    !forfeited.any(|it| self.awaits_keys(it, old)),
+                    Rejection::WouldDestroy,
+                )
+            }
             Change::Circle(CircleChange::Reinstate(_)) => require(
                 !circle.is_some_and(|it| it.is_given_up(&self.store, old)),
                 Rejection::Superseded,

@@ -10,7 +10,7 @@ use crate::{CircleId, Position, Role, UserId};
 impl StoreRoster {
     /// Where a user's keys last changed hands, if they ever have.
     pub fn keys_changed_hands(&self, user: UserId) -> Option<Position> {
-        (self.user(user)?.keys_changed()).max(self.confirmed_at(user, Rosters::NOW))
+        (self.user(user)?.keys_changed_hands()).max(self.confirmed_at(user, Rosters::NOW))
     }
 
     /// Whether they have changed hands since `author` asked for a change at this position, unknown to her.

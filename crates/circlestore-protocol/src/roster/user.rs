@@ -11,8 +11,9 @@ pub struct User {
     /// From joining, or from using her latest replacement code, until she has neither a device nor
     /// a paper key.
     pub span: Period,
-    /// Her spans before that one. No device of one span was enrolled by a device of another, so a
-    /// circle's trust in her does not carry over.
+    /// Her other spans, in the order in which they ended. No device of one span was enrolled by a device of another, so a
+    /// circle's trust in her does not carry over. If a replacement has been taken back, its span lies within the one that
+    /// she has returned to, and is called an **interlude**.
     earlier_spans: Vec<Period>,
     /// For each span in order, the keys of its first device. All her other devices lead back to that.
     first_keys: Vec<Fingerprint>,
@@ -92,12 +93,32 @@ impl User {
 
     /// Where she first joined the store.
     pub fn first_joined(&self) -> Position {
-        self.earlier_spans.first().unwrap_or(&self.span).from
+        self.spans()
+            .fold(self.span.from, |first, it| first.min(it.from))
     }
 
-    /// Where she last used a replacement code, if she ever has.
+    /// Where her present keys came in, if she has ever used a replacement code.
     pub fn keys_changed(&self) -> Option<Position> {
         (!self.earlier_spans.is_empty()).then_some(self.span.from)
+    }
+
+    /// The same, or where she lost the keys that she has had in between.
+    pub(super) fn keys_changed_hands(&self) -> Option<Position> {
+        self.keys_changed().max(self.earlier_spans.last()?.until)
+    }
+
+    /// The [`keys_since`](super::Principal) of the devices of one of her spans.
+    pub(super) fn keys_since(&self, span: Period) -> Position {
+        match span.from == self.first_joined() {
+            true => Position::START,
+            false => span.from,
+        }
+    }
+
+    /// The interlude that holds a position, if any does.
+    pub(super) fn interlude_at(&self, position: Position) -> Option<Period> {
+        let mut around = self.spans().filter(|it| it.holds(position));
+        around.next().filter(|_| around.next().is_some())
     }
 
     /// Whether she has come back after a position from being out of the store, and not merely changed her keys.
@@ -122,9 +143,14 @@ impl User {
 
     /// Whether her spans are ones that changes before `position` can have made.
     pub(super) fn has_spans_in_order(&self, position: Position) -> bool {
-        let mut pairs = self.spans().zip(self.spans().skip(1));
+        let follows = |earlier: Period, later: Period| {
+            let lies_within = |end| later.from < earlier.from && later.holds(end) && end < position;
+            earlier.had_ended_by(later.from) || earlier.until.is_some_and(lies_within)
+        };
         self.first_keys.len() == self.spans().count()
-            && pairs.all(|(earlier, later)| earlier.had_ended_by(later.from))
+            && self.spans().enumerate().all(|(index, earlier)| {
+                (self.spans().skip(index + 1)).all(|later| follows(earlier, later))
+            })
             && self
                 .spans()
                 .all(|span| span.until.is_none_or(|until| span.from < until))
@@ -133,13 +159,18 @@ impl User {
 
     /// Whether changes after the position `known` can have made her of `earlier`.
     pub(super) fn continues(&self, earlier: &Self, known: Position) -> bool {
-        let mut old = self.spans().zip(earlier.spans());
-        let mut new = self.spans().skip(earlier.first_keys.len());
+        let [now, was] = [self, earlier].map(|user| {
+            let mut spans = Vec::from_iter(user.spans().zip(user.first_keys.iter()));
+            spans.sort_by_key(|(span, _)| span.from);
+            spans
+        });
+        let mut old = now.iter().zip(&was);
+        let mut new = now.iter().skip(was.len());
         let mut rights = self.rights.iter().zip(&earlier.rights);
-        self.first_keys.starts_with(&earlier.first_keys)
+        now.len() >= was.len()
             && self.losses.starts_with(&earlier.losses)
-            && old.all(|(now, was)| now.continues(was, known))
-            && new.all(|span| span.from > known)
+            && old.all(|(now, was)| now.1 == was.1 && now.0.continues(was.0, known))
+            && new.all(|(span, _)| span.from > known)
             && self.rights.len() >= earlier.rights.len()
             && rights.all(|(now, was)| now.0 == was.0 && now.1.continues(was.1, known))
             && self.rights[earlier.rights.len()..]
@@ -150,11 +181,13 @@ impl User {
     /// The part of a period in a circle that counts: it starts no sooner than she joins the store,
     /// and ends with the keys that she was let in with.
     pub(super) fn cut_to_span(&self, period: Period) -> Option<Period> {
-        self.spans()
-            .find(|span| span.until.is_none_or(|until| period.from < until))
-            // Nobody is let in between two of her spans. Only a false snapshot of the store says so.
-            .filter(|span| span.from <= period.from.max(self.first_joined()))
-            .map(|span| period.within(span))
+        self.span_for(period).map(|span| period.within(span))
+    }
+
+    /// The span whose keys she was let in with. Nobody is let in between two of her spans: only a false snapshot of the
+    /// store says so.
+    pub(super) fn span_for(&self, period: Period) -> Option<Period> {
+        self.span_at(period.from.max(self.first_joined()))
     }
 
     pub(super) fn periods_of(&self, right: Right) -> impl Iterator<Item = Period> {
@@ -176,7 +209,7 @@ impl User {
 
     /// Where she joined, if she was made an admin only later.
     pub(super) fn joined_before_an_appointment(&self) -> Option<Position> {
-        let joined = self.spans().next()?.from;
+        let joined = self.first_joined();
         let mut rights = self.rights.iter();
         (rights.any(|(right, it)| *right == Right::Admin && it.from > joined)).then_some(joined)
     }
@@ -185,7 +218,7 @@ impl User {
     pub(super) fn has_gained_since(&self, seen: Position, position: Position) -> bool {
         let rights = self.rights.iter().filter(|(it, _)| *it != Right::Listed);
         (rights.map(|(_, period)| *period))
-            .chain(self.spans().skip(1))
+            .chain(self.spans().filter(|it| it.from > self.first_joined()))
             .any(|period| seen < period.from && period.from < position)
     }
 
@@ -212,8 +245,20 @@ impl User {
         let ended = (self.rights.iter())
             .filter(|(it, period)| *it != Right::Admin && period.until == Some(lost));
         for right in Vec::from_iter(ended.map(|(it, _)| *it)) {
-            self.grant(right, position);
+            if !self.has(right, position) {
+                self.grant(right, position);
+            }
         }
+    }
+
+    /// Makes the span that holds `enrolled` her present one again, and returns where it had ended, if it had.
+    pub(super) fn return_to(&mut self, enrolled: Position) -> Option<Position> {
+        if let Some(index) = (self.earlier_spans.iter()).position(|it| it.holds(enrolled)) {
+            self.earlier_spans.push(self.span);
+            self.span = self.earlier_spans.remove(index);
+            self.first_keys[index..].rotate_left(1);
+        }
+        self.span.until.take()
     }
 
     /// Follows [`Self::leave`], from format 6 on.

@@ -38,7 +38,7 @@ impl Rosters {
                 let roster =
                     (self.circle(circle)).filter(|it| !it.is_barred(principal.user, position))?;
                 let period = (roster.period_at(principal.user, position))
-                    .filter(|period| period.from >= principal.keys_since)?;
+                    .filter(|period| self.store.shares(principal, *period))?;
                 let period = roster.cut_to_revocation(&self.store, principal.user, period);
                 period
                     .holds(position)
@@ -84,13 +84,13 @@ impl Rosters {
     /// Whether a user is sent the change at `position` of a circle's roster: admins are, and
     /// members, from their own add to their own removal.
     pub fn sees_roster(&self, user: UserId, circle: CircleId, position: Position) -> bool {
-        let keys_since = self
-            .store
-            .user(user)
-            .and_then(|user| user.keys_changed())
-            .unwrap_or_default();
+        let is_for_her_keys = |period: &Period| {
+            self.store.user(user).is_none_or(|it| {
+                period.from >= it.keys_since(it.span) && it.interlude_at(period.from).is_none()
+            })
+        };
         let covers = |period: &Period| {
-            period.from >= keys_since && (period.holds(position) || period.until == Some(position))
+            is_for_her_keys(period) && (period.holds(position) || period.until == Some(position))
         };
         self.store.is_admin_at(user, position)
             || self
@@ -132,7 +132,7 @@ impl Rosters {
         let is_admin_at = |position| {
             principal.keys_since <= position && self.store.is_admin_at(principal.user, position)
         };
-        let is_shared = |period: &Period| period.from >= principal.keys_since;
+        let is_shared = |period: &Period| self.store.shares(principal, *period);
         let was_member = |circle: CircleId| {
             let period = self.circles[&circle].period_at(principal.user, cursor);
             period.is_some_and(|it| is_shared(&it))

@@ -28,7 +28,10 @@ impl Checker {
             let mut circles = (self.members.periods.iter()).filter(|((_, of), periods)| {
                 *of != Audience::Store && periods.iter().any(|it| it.end == revoked_at)
             });
-            return revocation.first_keys.last() == Some(&Some(Fingerprint([0xfe; 16])))
+            let is_replacement =
+                matches!(revocation.change, Change::Store(StoreChange::Join { .. }));
+            return (is_replacement
+                || revocation.first_keys.last() == Some(&Some(Fingerprint([0xfe; 16]))))
                 && (greeted_at < revoked_at
                     || circles.any(|((_, circle), _)| awaits(*circle, revoked_at))
                     // No device shows which circles a paper key had, and ending one's own waits for a retention.

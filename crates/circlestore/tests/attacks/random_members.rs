@@ -313,15 +313,89 @@ impl Story {
     }
 }
 
+/// The same commands, among replacements that are taken back.
+impl Story {
+    /// Returns how many users have their first keys again.
+    fn play_with_returns(&mut self) -> Result<usize, String> {
+        let ada = self.devices[0].clone();
+        for round in 0..4 {
+            (0..STEPS / 6).for_each(|_| self.step());
+            self.sync_all();
+            let user = self.users[self.rng.usize(1..4)];
+            self.revoked.insert(user);
+            if let Ok(made) = ada.invite_replacement(user, Invitation::WEEK) {
+                let _ = self.sync(0, None);
+                self.use_code(&made.code);
+            }
+            (0..self.rng.usize(..STEPS / 6)).for_each(|_| self.step());
+            let _ = (ada.revoke(&[user], &[]), self.sync(0, None));
+            for id in texts(&ada, "SELECT '' || id FROM circlestore_proposals") {
+                let _ = ada.retract_proposal(Position(id.parse().unwrap()));
+                // A user who returns is in her circles again.
+                self.removals.retain(|(_, it), _| *it != user);
+            }
+            let _ = self.sync(0, None);
+            self.diary
+                .push(format!("round {round} has taken back {user}"));
+        }
+        self.sync_all();
+        self.sync_all();
+        self.check_outboxes()?;
+        self.check_keys()?;
+        let rosters = self.check_late_reader()?;
+        let users = rosters.store().users();
+        Ok((users.filter(|(_, it)| it.keys_changed() == Some(it.first_joined()))).count())
+    }
+
+    /// Whoever is added to a circle decides its past changes with a store's roster that has moved on.
+    fn check_late_reader(&self) -> Result<Rosters, String> {
+        let store = self.stage.ada.store();
+        let mut records = self.stage.engine.full_records(store);
+        records.retain(|it| it.record.entry.roster().is_some());
+        let [in_turn, late] = [false, true].map(|is_late| {
+            let is_of_a_circle =
+                |it: &circlestore_protocol::Entry| it.roster().unwrap().audience != Audience::Store;
+            records.sort_by_key(|it| is_late && is_of_a_circle(&it.record.entry));
+            let mut rosters = Rosters::new(store);
+            for full in &records {
+                let (entry, position) = (&full.record.entry, full.record.position());
+                let trusted = entry.clone().trust(store, rosters.signer(entry).unwrap());
+                (rosters.apply(&trusted, position))
+                    .map_err(|it| format!("{position:?} is denied as {it:?}: {entry:?}"))?;
+            }
+            Ok::<_, String>(rosters)
+        });
+        let (in_turn, late) = (in_turn?, late?);
+        match in_turn.circles().eq(late.circles()) {
+            true => Ok(late),
+            false => Err("a late reader has other members".into()),
+        }
+    }
+}
+
+#[test]
+fn replacements_that_are_taken_back_leak_nothing_and_change_no_past_verdict() {
+    let mut returned = 0;
+    play_seeds("0..6", |story| {
+        story.play_with_returns().map(|it| returned += it)
+    });
+    assert!(returned > 0);
+    println!("{returned} users have returned");
+}
+
 #[test]
 #[ignore = "a long check: set SEEDS=FROM..TO"]
 fn no_honest_commands_lose_a_circle_or_leak_one_or_stop_an_outbox() {
-    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..50".into());
+    play_seeds("0..50", Story::play);
+}
+
+fn play_seeds(usual: &str, mut play: impl FnMut(&mut Story) -> Result<(), String>) {
+    let seeds = std::env::var("SEEDS").unwrap_or_else(|_| usual.into());
     let (from, to) = seeds.split_once("..").unwrap();
     let mut failed = Vec::new();
     for seed in from.parse().unwrap()..to.parse::<u64>().unwrap() {
         let mut story = Story::new(seed);
-        if let Err(why) = story.play() {
+        if let Err(why) = play(&mut story) {
             story.diary.push(format!("users: {:?}", story.users));
             for (who, device) in story.devices.iter().enumerate() {
                 let sql = "SELECT concat_ws(' ', kind, state, error, content) FROM circlestore_outbox WHERE kind != 'write' OR state != 'applied'";

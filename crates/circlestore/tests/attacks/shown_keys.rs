@@ -399,3 +399,136 @@ fn an_admin_returns_no_user_or_device_to_a_circle_that_has_gone_on_without_it() 
         assert_eq!(notes(&tablet).len(), if adds_at_once { 3 } else { 0 });
     }
 }
+
+/// Has a user use a replacement code, and returns her new device.
+fn replace(office: &mut Office, old: &Device) -> Device {
+    let ada = office.stage.ada.clone();
+    let invitation = ada.invite_replacement(user(old), Invitation::WEEK);
+    office.stage.sync(&[&ada]);
+    let new = with_code(&invitation.unwrap().code);
+    office.stage.sync(&[&new, &ada]);
+    new
+}
+
+/// The error with which the admin's attempt to take a change back ends.
+fn reinstate(office: &mut Office, change: Position) -> Option<String> {
+    let ada = office.stage.ada.clone();
+    let item = ada.retract_proposal(change).unwrap();
+    office.stage.sync(&[&ada]);
+    error_of(&ada, item)
+}
+
+#[test]
+fn a_circle_outlasts_a_replacement_just_after_its_other_members_phone_was_lost() {
+    for way in 0..4 {
+        let (mut office, [ada, ben, lost_phone, _]) = office(1);
+        drop(lost_phone);
+        let paper = ben.paper_key().unwrap().code;
+        office.stage.sync(&[&ben, &ada]);
+        if way == 1 {
+            office.revoke(&ada, &[&ben], Allow::default());
+        }
+        let mut new = replace(&mut office, &ben);
+        if way == 2 {
+            new = replace(&mut office, &ben);
+        }
+        let change = open_changes(&ada)[0];
+        let _ = [&ben, &ben].map(|it| office.standing(it));
+        assert_eq!((office.standing(&ben), notes(&ben)), ("revoked", vec![]));
+        let_a_retention_pass(&mut office);
+        office.standing(&ben);
+
+        assert_eq!(reinstate(&mut office, change).unwrap(), "KeysChanged");
+        office.revoke(&ada, &[&new], Allow::default());
+        assert_eq!(reinstate(&mut office, change), None, "{way}");
+        assert_eq!(office.standing(&new), "revoked");
+        let ben = if way == 3 { with_code(&paper) } else { ben };
+        office.stage.sync(&[&ben]);
+        let tablet = office.stage.link(&ben);
+        office.stage.sync(&[&tablet]);
+        office.write(&tablet, "second");
+        (tablet.add_members(office.team, &[user(&ada)], false)).unwrap();
+        office.stage.sync(&[&tablet, &ada]);
+        assert_eq!(notes(&ada), ["first".into(), "second".into()], "{way}");
+        assert_eq!(open_changes(&ada), []);
+    }
+}
+
+#[test]
+fn a_replaced_devices_keys_go_once_a_remaining_member_has_synced_and_not_before() {
+    let (mut office, [ada, ben, ..]) = office(1);
+    let eve = OnDisk::added_by(&ben, &mut office);
+    replace(&mut office, &eve.device);
+    assert_eq!(eve.after_syncing(&mut office), [false, true]);
+    assert_eq!(eve.after_syncing(&mut office), [false, true]);
+    office.stage.sync(&[&ben, &ada]);
+    assert_eq!(eve.after_syncing(&mut office), [false, false]);
+    assert_eq!(open_changes(&ada), []);
+}
+
+#[test]
+fn old_keys_that_return_get_nothing_that_was_shared_with_their_replacement() {
+    let (mut office, [ada, ben, lost_phone, dan]) = office(1);
+    drop(lost_phone);
+    let rounds = office.stage.circle(&dan, &[&ben]);
+    office.stage.sync(&[&ben, &ada]);
+    let new = replace(&mut office, &ben);
+    let change = open_changes(&ada)[0];
+    office.stage.sync(&[&dan]);
+    dan.confirm_user_unverified(user(&ben)).unwrap();
+    office.stage.sync(&[&dan, &new]);
+    run(
+        &new,
+        &format!("INSERT INTO note VALUES ('{rounds}', 'new', NULL)"),
+    );
+    office.stage.sync(&[&new, &ada]);
+
+    // Dan's phone may be lost as well.
+    office.revoke(&ada, &[&new], Allow::default());
+    assert_eq!(reinstate(&mut office, change).unwrap(), "WouldDestroy");
+    office.stage.sync(&[&dan]);
+    assert_eq!(reinstate(&mut office, change), None);
+    let mut admin = Mallory::hired(&mut office.stage);
+    ada.set_admin(user(&admin.device), true).unwrap();
+    office.stage.sync(&[&ada, &ben, &dan, &ben]);
+    assert_eq!(notes(&ben), ["first".into()]);
+    assert!(!(admin.rosters(&office.stage)).may_fetch(ben.id(), rounds.into()));
+
+    dan.confirm_user_unverified(user(&ben)).unwrap();
+    office.stage.sync(&[&dan, &ben]);
+    assert_eq!(notes(&ben), ["first".into(), "new".into()]);
+
+    // A newcomer reads all of that from a snapshot, and the circles' changes after it.
+    admin.sign_a_snapshot(&mut office.stage);
+    let tablet = office.stage.link(&ben);
+    office.stage.sync(&[&tablet]);
+    assert_eq!(notes(&tablet), notes(&ben));
+}
+
+#[test]
+fn a_device_that_was_away_takes_a_snapshot_from_after_a_replacement_was_taken_back() {
+    for has_seen_it in [false, true] {
+        let (mut office, [ada, ben, ..]) = office(1);
+        let mut admin = Mallory::hired(&mut office.stage);
+        ada.set_admin(user(&admin.device), true).unwrap();
+        office.stage.sync(&[&ada]);
+        let mut earlier = admin.rosters(&office.stage).clone();
+        let new = replace(&mut office, &ben);
+        if has_seen_it {
+            earlier = admin.rosters(&office.stage).clone();
+        }
+        let change = open_changes(&ada)[0];
+        office.revoke(&ada, &[&new], Allow::default());
+        assert_eq!(reinstate(&mut office, change), None);
+        admin.sign_a_snapshot(&mut office.stage);
+        let sent = admin.ask(&mut office.stage, Default::default(), &[]);
+        let copies = sent.into_iter().find_map(|it| match it {
+            circlestore_protocol::message::ToDevice::Snapshots(copies) => Some(copies),
+            _ => None,
+        });
+        let followed = earlier.chain(Audience::Store).unwrap().last();
+        (earlier.adopt(&copies.unwrap()[0], ada.id(), followed)).unwrap();
+        assert!(earlier.may_fetch(ben.id(), office.team.into()));
+        assert!(!earlier.may_fetch(new.id(), Audience::Store));
+    }
+}

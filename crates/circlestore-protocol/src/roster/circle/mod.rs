@@ -324,14 +324,9 @@ impl CircleRoster {
         position: Position,
     ) -> Option<Period> {
         let period = self.period_at(user, position).filter(|_| {
-            !self.is_barred(user, position)
-                && !store.was_absent(user, position)
-                && self.left_behind_at(store, user, position).is_none()
+            !self.is_barred(user, position) && self.left_behind_at(store, user, position).is_none()
         })?;
-        store
-            .user(user)?
-            .cut_to_span(period)
-            .filter(|period| period.holds(position))
+        store.counting_at(user, period, position)
     }
 
     pub(super) fn has_member(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
@@ -427,6 +422,7 @@ impl CircleRoster {
                 user.cut_to_span(period)
                     .and_then(|it| it.until)
                     .is_none_or(|until| *loss <= until)
+                    && !store.is_of_an_interlude(*id, period, *loss)
             };
             user.losses
                 .iter()
@@ -456,9 +452,8 @@ impl CircleRoster {
         let role_since = |decided_at| {
             // A period from before a replacement code ends only when the user is confirmed. It was
             // never this device's.
-            let keys_since = store.principal(author).map(|it| it.keys_since);
             let has_left = self.periods(actor).iter().any(|period| {
-                Some(period.from) >= keys_since
+                (store.principal(author)).is_none_or(|it| store.shares(it, *period))
                     && period.until > Some(decided_at)
                     && !ends_by_entering(period)
             });

@@ -135,9 +135,6 @@ impl CircleRoster {
             let Some(last) = last.filter(|it| it.until == Some(removal)) else {
                 return false;
             };
-            let span = store
-                .user(user)
-                .and_then(|it| it.cut_to_span(Period::starting(last.from)));
             // A device that has come by a paper key needs the word of the members who stayed.
             let needs_confirming = || {
                 store.confirmed_at(user, position) > Some(last.from)
@@ -147,7 +144,7 @@ impl CircleRoster {
             };
             self.has_member(store, user, before)
                 && store.has_user(user, position)
-                && span.is_some_and(|it| it.holds(position))
+                && (store.counting_at(user, Period::starting(last.from), position)).is_some()
                 && membership.removals.iter().all(|(_, at)| *at <= removal)
                 && !needs_confirming()
         };

@@ -289,10 +289,8 @@ impl<'a> Signers<'a> {
         let is_named = |first_keys| self.tags.contains(&self.tag(id, first_keys, link.since));
         // Whoever lets in an invited person without a pass cannot name her keys. That holds only for
         // the keys with which she then joins, and not for those of a replacement code.
-        let has_joined_once = user
-            .spans()
-            .next()
-            .is_some_and(|it| it.holds(link.position));
+        let has_joined_once =
+            (user.span_at(link.position)).is_some_and(|it| it.from == user.first_joined());
         let was_invited = self.audience != Audience::Store && has_joined_once && is_named(None);
         let first_keys = user.first_keys_at(link.position);
         require(

@@ -6,7 +6,7 @@
 
 use super::StoreRoster;
 use crate::{
-    CodeKind, Denial, DeviceId, Endorsement, Invitee, Position, Principal, PrincipalKind,
+    CodeKind, Denial, DeviceId, Endorsement, Invitee, Period, Position, Principal, PrincipalKind,
     PublicKeys, Rosters, StoreId, User, UserId,
     denial::require,
     map_batches_on_a_few_cores,
@@ -77,8 +77,14 @@ impl StoreRoster {
             let first = self.principal(DeviceId(id.0));
             user.keys_changed().is_none() && first.is_some_and(is_custodians_key)
         };
+        // The keys around an interlude were out for all of it.
+        let is_accounted_for = |span: Period| {
+            user.interlude_at(span.from).is_none()
+                || (self.absences_of(id).iter()).any(|it| span.within(*it) == span)
+        };
         require(
             user.has_spans_in_order(position)
+                && user.spans().all(is_accounted_for)
                 && user.principals.iter().all(is_hers)
                 && (self.custodian != Some(id) || is_custodian_as_named()),
             Denial::Invalid,
@@ -109,13 +115,8 @@ impl StoreRoster {
         else {
             return false;
         };
-        let keys_since = if span.from == user.first_joined() {
-            Position::START
-        } else {
-            span.from
-        };
         let is_within_span = principal.span.within(span) == principal.span
-            && principal.keys_since == keys_since
+            && principal.keys_since == user.keys_since(span)
             && user.principals.contains(&id);
         // A circle's id is bound to the first id of its creator.
         let is_copy = matches!(principal.endorsement, Some(Endorsement::Copied(_)));
@@ -145,7 +146,8 @@ impl StoreRoster {
             sponsor.is_some_and(|it| {
                 it.user == principal.user
                     && !it.is_for_another()
-                    && (span.from..from).contains(&it.span.from)
+                    && it.span.from < from
+                    && user.span_at(it.span.from) == Some(span)
             })
         };
         is_within_span && has_true_origin && leads_back

@@ -286,7 +286,7 @@ impl StoreRoster {
             principal.keys_since = Rosters::NOW;
             self.replacement_codes.note(keys.id());
         } else if let Some(user) = self.users.get_mut(user) {
-            principal.keys_since = user.keys_changed().unwrap_or_default();
+            principal.keys_since = user.keys_since(user.span);
             user.principals.push(keys.id());
         }
         self.live += 1;

@@ -4,20 +4,26 @@
 //! the members who do may have lost their phones. So the devices erase only their rows, and keep their keys until
 //! [those members have shown theirs](crate::roster::shown_keys). A later entry **settles** the revocation.
 //!
+//! Using a replacement code is always such a revocation, since the new device knows nothing of its user's circles. Her old
+//! devices can return once the new ones have been revoked in their turn.
+//!
 //! Reinstating turns it into a suspension that has ended. Each question about a position in between must keep its
 //! answer, because a circle's changes of that time may be decided long afterwards.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
 use super::StoreRoster;
-use crate::{Denial, DeviceId, Period, Position, Rejection, Rosters, UserId, denial::require};
+use crate::{
+    Change, CodeKind, Denial, DeviceId, Period, Position, Principal, Rejection, RosterChange,
+    Rosters, StoreChange, UserId, denial::require, roster::snapshot,
+};
 
 /// A revocation that has been neither settled nor taken back.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Provisional {
-    /// The user who made it.
+    /// The user who made it, or who made the replacement code.
     pub author: UserId,
     /// Whether a second admin consented to it. Taking it back then takes two as well.
     pub had_consent: bool,
@@ -29,7 +35,7 @@ pub struct Provisional {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(in crate::roster) struct Provisionals {
     open: BTreeMap<Position, Provisional>,
-    /// The periods in which each reinstated user had been out of the store.
+    /// The periods in which the keys of each reinstated user had been out of the store.
     absences: BTreeMap<UserId, Vec<Period>>,
 }
 
@@ -51,18 +57,46 @@ impl StoreRoster {
     }
 
     /// The devices and paper keys that taking a revocation back would restore now. A later revocation of their user
-    /// must be taken back first.
+    /// must be taken back first, and the devices that she has had by a replacement code must be revoked.
     pub fn reinstated_by(&self, revocation: Position) -> Vec<DeviceId> {
-        self.ended_at(revocation, |until| until == revocation)
+        let mut ended = self.ended_at(revocation, |until| until == revocation);
+        ended.retain(|it| !self.has_live_replacement(*it));
+        ended
     }
 
-    /// The same, if those later revocations that can be taken back are.
+    /// The same, once all that has been done.
     pub(in crate::roster) fn may_yet_return(&self, revocation: Position) -> Vec<DeviceId> {
         self.ended_at(revocation, |until| self.provisional_at(until).is_some())
     }
 
-    /// It leaves out those of a user who has since used a replacement code or had another device confirmed, or who has
-    /// left the store where she may not `return_from`.
+    fn has_live_replacement(&self, id: DeviceId) -> bool {
+        self.principal(id).is_some_and(|it| {
+            (self.user(it.user))
+                .is_some_and(|user| user.span.until.is_none() && user.span.from > it.span.from)
+        })
+    }
+
+    /// The provisional revocations of devices that could never return if this one were taken back, because their users
+    /// would have their earlier keys again.
+    pub(in crate::roster) fn forfeited_by(&self, revocation: Position) -> Vec<Position> {
+        let span_of = |id: DeviceId| {
+            let principal = self.principal(id)?;
+            let span = self.user(principal.user)?.span_at(principal.span.from)?;
+            Some((principal.user, span.from))
+        };
+        let returning = BTreeMap::from_iter(
+            self.reinstated_by(revocation)
+                .into_iter()
+                .filter_map(span_of),
+        );
+        let is_later = |(user, from)| returning.get(&user).is_some_and(|it| *it < from);
+        let all = self.provisional_revocations().map(|(at, _)| at);
+        all.filter(|at| (self.may_yet_return(*at).into_iter().filter_map(span_of)).any(is_later))
+            .collect()
+    }
+
+    /// It leaves out those of an interlude, those of a user who has since had another device confirmed, and those whose
+    /// span has ended where she may not `return_from`.
     fn ended_at(
         &self,
         revocation: Position,
@@ -70,11 +104,11 @@ impl StoreRoster {
     ) -> Vec<DeviceId> {
         let may_return = |id: &DeviceId| {
             self.principal(*id).is_some_and(|it| {
-                let span = self.user(it.user).map(|user| user.span);
+                let span = (self.user(it.user))
+                    .filter(|user| user.interlude_at(it.span.from).is_none())
+                    .and_then(|user| user.span_at(it.span.from));
                 it.span.until == Some(revocation)
-                    && span.is_some_and(|span| {
-                        span.from <= it.span.from && span.until.is_none_or(&return_from)
-                    })
+                    && span.is_some_and(|span| span.until.is_none_or(&return_from))
                     && !self.was_confirmed_since(it.user, revocation)
             })
         };
@@ -86,6 +120,10 @@ impl StoreRoster {
     /// Whether a user may take a revocation back, with a second admin's consent if it had that.
     pub fn may_reinstate(&self, user: UserId, revocation: Position) -> Result<(), Rejection> {
         let restored = self.reinstated_by(revocation);
+        let is_replaced = |id: &DeviceId| self.has_live_replacement(*id);
+        if restored.is_empty() && self.may_yet_return(revocation).iter().any(is_replaced) {
+            return Err(Rejection::KeysChanged);
+        }
         let open = (self.provisional_at(revocation))
             .filter(|_| !restored.is_empty())
             .ok_or(Rejection::Superseded)?;
@@ -104,7 +142,46 @@ impl StoreRoster {
 
     /// Whether a revocation that has since been taken back kept a user out of the store at a position.
     pub(in crate::roster) fn was_absent(&self, user: UserId, position: Position) -> bool {
-        self.absences_of(user).iter().any(|it| it.holds(position))
+        let span = || self.user(user)?.span_at(position);
+        !self.absences_of(user).is_empty()
+            && span().is_some_and(|it| self.absence_from(user, it, position).is_some())
+    }
+
+    /// The absence of one span's keys that holds a position. That around an interlude is none of the interlude's.
+    fn absence_from(&self, user: UserId, span: Period, position: Position) -> Option<Period> {
+        let mut absences = self.absences_of(user).iter().copied();
+        absences.rfind(|it| it.holds(position) && it.from > span.from)
+    }
+
+    /// A user's period in a circle, cut to her span, if the keys that she was let in with were in the store at a position.
+    pub(in crate::roster) fn counting_at(
+        &self,
+        user: UserId,
+        period: Period,
+        position: Position,
+    ) -> Option<Period> {
+        let span = self.user(user)?.span_for(period)?;
+        Some(period.within(span))
+            .filter(|it| it.holds(position) && self.absence_from(user, span, position).is_none())
+    }
+
+    /// Whether a user's loss of a device came while the keys that she was let into a circle with were out.
+    pub(in crate::roster) fn is_of_an_interlude(
+        &self,
+        user: UserId,
+        period: Period,
+        loss: Position,
+    ) -> bool {
+        let absence = || self.absence_from(user, self.user(user)?.span_for(period)?, loss);
+        !self.absences_of(user).is_empty() && absence().is_some_and(|it| it.from < loss)
+    }
+
+    /// Whether a period of its user's in a circle is one that a device or a code shares.
+    pub(in crate::roster) fn shares(&self, principal: &Principal, period: Period) -> bool {
+        let interlude = || self.user(principal.user)?.interlude_at(period.from);
+        period.from >= principal.keys_since
+            && (self.absences_of(principal.user).is_empty()
+                || interlude().is_none_or(|it| it.holds(principal.span.from)))
     }
 
     /// The periods from a user's revocation until it was taken back.
@@ -123,18 +200,45 @@ impl StoreRoster {
         require(self.provisional_at(revocation).is_some(), Denial::Unchanged)
     }
 
+    /// Whether a change keeps what it ends able to return.
+    pub(in crate::roster) fn is_provisional(&self, roster: &RosterChange) -> bool {
+        let is_replacement = |change| self.replacement_used_by(change).is_some();
+        snapshot::is_provisional(roster)
+            || self.rules().departures_await_shown_keys
+                && matches!(&roster.change, Change::Store(change) if is_replacement(change))
+    }
+
+    fn replacement_used_by(&self, change: &StoreChange) -> Option<&Principal> {
+        let StoreChange::Join { invite, .. } = change else {
+            return None;
+        };
+        (self.principal(*invite)).filter(|it| it.code_kind() == Some(CodeKind::Replacement))
+    }
+
     /// What a revocation would be kept as. It is asked before that is enacted.
     pub(in crate::roster) fn as_provisional(
         &self,
         author: DeviceId,
-        revocation: &crate::StoreChange,
+        revocation: &StoreChange,
     ) -> Option<Provisional> {
-        let author = self.acting_user(author, Rosters::NOW).ok()?;
+        let (author, had_consent) = match self.replacement_used_by(revocation) {
+            Some(code) => {
+                let maker = self.maker_of(code)?;
+                (
+                    maker,
+                    self.binds_to_consent(maker) && self.is_protected(code.user),
+                )
+            }
+            None => {
+                let author = self.acting_user(author, Rosters::NOW).ok()?;
+                (author, self.has_consent(author, revocation))
+            }
+        };
         let mut ended = Vec::from_iter(self.revoked_by(revocation));
         ended.retain(|it| self.is_live_and_lasting(*it));
-        (!ended.is_empty()).then(|| Provisional {
+        (!ended.is_empty()).then_some(Provisional {
             author,
-            had_consent: self.has_consent(author, revocation),
+            had_consent,
             ended,
         })
     }
@@ -155,9 +259,16 @@ impl StoreRoster {
         for (user, absence) in self.reopen_spans(&restored, position) {
             let absences = self.provisionals.absences.entry(user).or_default();
             absences.push(absence);
-            self.user_mut(user).regain_rights(absence.from, position);
+            let user = self.user_mut(user);
+            // A replacement's devices had her rights until they were revoked.
+            let ends = user.spans().filter_map(|it| it.until);
+            for lost in Vec::from_iter(ends.filter(|it| *it > absence.from).chain([absence.from])) {
+                user.regain_rights(lost, position);
+            }
         }
-        self.settle(revocation);
+        if self.may_yet_return(revocation).is_empty() {
+            self.settle(revocation);
+        }
         for &id in &restored {
             self.live += 1;
             if self.principal(id).is_some_and(|it| !it.is_device()) {
@@ -172,17 +283,17 @@ impl StoreRoster {
     /// Makes these count as suspended from their revocation until `position`. Returns the users who were out meanwhile.
     fn reopen_spans(&mut self, restored: &[DeviceId], position: Position) -> Vec<(UserId, Period)> {
         let until = Some(position);
-        let mut owners = BTreeSet::new();
+        let mut owners = BTreeMap::new();
         for &id in restored {
             if let Some(principal) = self.principals.get_mut(id)
                 && let Some(from) = principal.span.until.take()
             {
-                owners.insert(principal.user);
+                owners.insert(principal.user, principal.span.from);
                 self.consent.suspend_for(id, Period { from, until });
             }
         }
-        let absence = |user| {
-            let from = self.user_mut(user).span.until.take()?;
+        let absence = |(user, enrolled)| {
+            let from = self.user_mut(user).return_to(enrolled)?;
             Some((user, Period { from, until }))
         };
         owners.into_iter().filter_map(absence).collect()

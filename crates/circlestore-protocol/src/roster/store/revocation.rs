@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use super::StoreRoster;
 use crate::{
     Change, CodeKind, DeviceId, Principal, Right, RosterChange, Setting, StoreChange, UserId,
-    roster::snapshot::is_provisional,
 };
 
 impl StoreRoster {
@@ -31,7 +30,7 @@ impl StoreRoster {
             return ended.copied().filter(is_code).collect();
         }
         let mut ended = self.revoked_by(change);
-        ended.retain(|it| !(is_provisional(roster) && self.is_live_and_lasting(*it)));
+        ended.retain(|it| !(self.is_provisional(roster) && self.is_live_and_lasting(*it)));
         ended.extend(roster.change.sponsor());
         ended.intersection(&self.unused).copied().collect()
     }

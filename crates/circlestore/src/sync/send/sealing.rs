@@ -159,7 +159,9 @@ impl Sender {
             Rejection::Superseded => matches!(intent, Intent::Reinstate { .. }),
             _ => matches!(
                 intent,
-                Intent::RevokeLineage { .. } | Intent::Remove { destroy: false, .. }
+                Intent::RevokeLineage { .. }
+                    | Intent::Remove { destroy: false, .. }
+                    | Intent::Reinstate { .. }
             ),
         };
         if !is_proposal && let Some(why) = self.pipeline.objection_to(id).filter(stands) {
