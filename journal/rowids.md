@@ -36,7 +36,7 @@ the rowid of a row that exists, as a number or inside a text. Refusing the whole
 The fold's insert always asks for one, and the app's statement is rewritten only while the table is below the range. Moving the row afterwards was rejected, since `RETURNING` and triggers have seen its number by then.
 A rowid now takes 7 bytes in its row and 6 in each index entry, where a table of a million rows took 3 and 3.
 
-An import keeps the rowids that it finds, since the file's other tables may hold them. A migration numbers from 1, since its statements must give every device the same result. Its rows are moved into the range once it has applied.
+An import adds the start of the ranges to the rowids that it finds. It once kept them, since the file's other tables may hold them, but those numbers named no row on any other device. The founder can still convert them to keys. A migration numbers from 1, since its statements must give every device the same result. Its rows are moved into the range once it has applied.
 So are those that a trigger puts into an empty table, at the end of the app's statement: only a trigger has seen their numbers by then.
 Rows from before format 9 stay as they are. The app may have bound their numbers into a local table, where nothing tells them from its own.
 

@@ -404,7 +404,11 @@ fn damage_to_the_log_that_a_killed_process_has_left_takes_back_no_write_unnotice
     leave_with(&[&intact[..], &intact[32..3000]].concat());
     assert_eq!(killed.rows(ITEM_IDS), ["first", "second"]);
     let damaged = [0, 17, 33, 100, intact.len() - 1, first_end + 100].map(flipped);
-    for log in [intact[..first_end].to_vec()].iter().chain(&damaged) {
+    for log in [20, first_end]
+        .map(|it| intact[..it].to_vec())
+        .iter()
+        .chain(&damaged)
+    {
         leave_with(log);
         assert_eq!(killed.error(&["sql", ITEM_IDS]), "DatabaseDamaged");
         assert!(std::fs::read(log_of(&killed)).unwrap() == *log);

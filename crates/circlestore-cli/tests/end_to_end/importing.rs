@@ -24,6 +24,8 @@ const APP: &str = "
     CREATE VIRTUAL TABLE page_search USING fts5(body, content = page, content_rowid = id);
     CREATE VIRTUAL TABLE sayings USING fts5(text, author);
     CREATE VIRTUAL TABLE old_sayings USING fts4(text);
+    CREATE VIRTUAL TABLE names USING fts4(name);
+    CREATE TRIGGER person_added AFTER INSERT ON person BEGIN INSERT INTO names (docid, name) VALUES (new.rowid, new.name); END;
     CREATE TRIGGER page_added AFTER INSERT ON page BEGIN
       INSERT INTO page_search (rowid, body) VALUES (new.id, new.body);
       INSERT INTO history VALUES ('added ' || new.id);
@@ -40,7 +42,8 @@ const APP: &str = "
     ALTER TABLE page ADD stars INTEGER NOT NULL DEFAULT 3;";
 
 /// Each gives the same text in the source and on every device.
-const QUESTIONS: [&str; 9] = [
+const QUESTIONS: [&str; 10] = [
+    "SELECT team || '' AS it FROM person JOIN names ON docid = person.rowid WHERE names MATCH 'ada'",
     "SELECT id || lead || quote(made) AS it FROM team ORDER BY id",
     "SELECT name || team || shout || quote(photo) AS it FROM person ORDER BY name",
     "SELECT rowid || typeof(what) || quote(what) || hex(what) AS it FROM history ORDER BY rowid",
@@ -111,8 +114,11 @@ fn everything_in_a_database_reaches_a_second_device_with_no_keeper_and_the_found
     assert_same_answers(&source, &ben);
     assert_eq!(
         ada.rows("SELECT rowid FROM person ORDER BY name"),
-        ["40", "2"]
+        [40, 2].map(|it| ((1_i64 << 46) + it).to_string())
     );
+    let rowid = ada.rows("SELECT rowid FROM person").remove(0);
+    let store = format!("INSERT INTO history VALUES ({rowid})");
+    assert_eq!(ada.error(&["sql", &store]), "SqlNotAllowed");
     assert_agree(&[&ada, &ben]);
 
     // The triggers, indexes and references are in force for later writes.

@@ -7,7 +7,7 @@ use super::{batch::shown, source::read_lossily};
 use crate::{
     Error, Result, Rows, Value,
     schema::{
-        ROWID, Schema, quote,
+        ROWID, Schema, quote, rowids,
         search::{DeclaredSearch, SearchPlan},
     },
     value::pack,
@@ -53,7 +53,7 @@ pub(super) fn expectations(source: &Connection, schema: &Schema) -> Result<Vec<E
     for plan in schema.search_plans() {
         if let Some(declared) = declaration(source, &plan.name)? {
             check_settings(source, &declared)?;
-            all.extend(of_search(source, plan, &declared)?);
+            all.extend(of_search(source, schema, plan, &declared)?);
         }
     }
     Ok(all)
@@ -144,6 +144,7 @@ fn check_settings(source: &Connection, declared: &DeclaredSearch) -> Result<()> 
 /// The database's entries are read from the tables behind the index, which need none of its tokenizers.
 fn of_search(
     source: &Connection,
+    schema: &Schema,
     plan: &SearchPlan,
     declared: &DeclaredSearch,
 ) -> Result<Option<Expectation>> {
@@ -153,7 +154,9 @@ fn of_search(
     }
     let name = &plan.name;
     let is_rowid = |it: &String| ["rowid", "docid"].contains(&&*it.to_ascii_lowercase());
-    let has_rowids = plan.feeds.iter().all(|it| it.columns.iter().any(is_rowid));
+    // A device's own rowids are not the source's, and nor are the entries' that are made of them.
+    let has_rowids = plan.feeds.iter().all(|it| it.columns.iter().any(is_rowid))
+        && !rowids::are_own_in_index(schema, plan);
     let mut theirs = String::from(if has_rowids { ROWID } else { "NULL" });
     let (mut ours, mut behind) = (theirs.clone(), format!("{name}_content"));
     if declared.shadow_ending(&behind).is_some() {

@@ -1,6 +1,9 @@
 //! Writing an existing database's rows to a new store's tables, and checking them.
 
-use std::cell::OnceCell;
+use std::{
+    cell::{OnceCell, RefCell},
+    collections::BTreeMap,
+};
 
 use circlestore_protocol::Audience;
 use rusqlite::{OptionalExtension, ToSql, params_from_iter};
@@ -14,7 +17,8 @@ use crate::{
     Error, Loss, Result, Rows, Value,
     fold::check_value,
     schema::{
-        KeyColumn, ROWID, Reference, ReferenceId, Rowid, Table, TableId, quote, without_primary_key,
+        KeyColumn, ROWID, Reference, ReferenceId, Rowid, Table, TableId, quote, rowid_ranges,
+        without_primary_key,
     },
     state::{
         edit::refusal,
@@ -40,6 +44,7 @@ pub struct RowCopy {
     expectations: Vec<Expectation>,
     /// The first value that its new type has altered. A rule that this breaks is reported ahead of it.
     altered: OnceCell<Error>,
+    last_rowids: RefCell<BTreeMap<TableId, i64>>,
 }
 
 impl RowCopy {
@@ -74,6 +79,7 @@ impl RowCopy {
                 indexes,
                 expectations,
                 altered: OnceCell::new(),
+                last_rowids: RefCell::default(),
             },
             plan,
         ))
@@ -95,19 +101,20 @@ impl RowCopy {
             name: quote(&rows_target(rows, table)?),
             tables: rows.tables(),
             table,
-            keeps_rowids: table.rowid == Rowid::Local && !batch.rowids.is_empty(),
         };
+        let own_rowids = self.own_rowids(table, batch);
         let together = (VALUES_A_STATEMENT / (table.columns.len() + 1)).clamp(1, ROWS_A_STATEMENT);
         let (many, one) = (target.insert_sql(together), target.insert_sql(1));
         for (number, group) in batch.rows.chunks_mut(together).enumerate() {
             let rowids = batch.rowids.get(number * together..).unwrap_or_default();
+            let own_rowids = own_rowids.get(number * together..).unwrap_or_default();
             // A column that references one of another type has taken that type.
             let mut converted = group
                 .iter()
                 .map(|row| is_converted(target.tables, table, row));
             let is_plain = !converted.try_fold(false, |any, it| it.map(|it| any || it))?;
             if is_plain && group.len() == together {
-                match target.insert(&many, group, rowids) {
+                match target.insert(&many, group, own_rowids) {
                     // SQLite has taken them all back. One at a time, they show which it was.
                     Err(Error::Rule(_)) => {}
                     outcome => {
@@ -118,7 +125,11 @@ impl RowCopy {
             }
             for (index, row) in group.iter_mut().enumerate() {
                 let rowid = rowids.get(index).copied();
-                match target.insert(&one, std::slice::from_ref(row), rowid.as_slice()) {
+                match target.insert(
+                    &one,
+                    std::slice::from_ref(row),
+                    own_rowids.get(index..).unwrap_or_default(),
+                ) {
                     Err(cause @ Error::Rule(_)) => return Err(blame(table, row, rowid, cause)),
                     other => other?,
                 }
@@ -137,6 +148,20 @@ impl RowCopy {
             }
         }
         Ok(())
+    }
+
+    /// The rowids that the batch's rows get here, if their table has a key beside that.
+    fn own_rowids(&self, table: &Table, batch: &RowBatch) -> Vec<i64> {
+        if table.rowid != Rowid::Local {
+            return Vec::new();
+        }
+        let mut last_rowids = self.last_rowids.borrow_mut();
+        let last = last_rowids.entry(table.id).or_default();
+        let next = |index| {
+            *last = rowid_ranges::of_imported(batch.rowids.get(index).copied(), *last);
+            *last
+        };
+        (0..batch.rows.len()).map(next).collect()
     }
 
     /// Builds the indexes and checks the references. The rows are then the store's confirmed state.
@@ -184,7 +209,6 @@ struct Destination<'a> {
     table: &'a Table,
     /// Quoted. It is the table's own, or its imposter's.
     name: String,
-    keeps_rowids: bool,
 }
 
 impl Destination<'_> {
@@ -192,7 +216,7 @@ impl Destination<'_> {
         let stored = self.table.columns.iter().filter(|it| it.is_stored());
         let names = stored
             .map(|it| &*it.name)
-            .chain(self.keeps_rowids.then_some(ROWID));
+            .chain((self.table.rowid == Rowid::Local).then_some(ROWID));
         let names: Vec<_> = names.map(quote).collect();
         let row = format!("({})", vec!["?"; names.len()].join(", "));
         let (names, rows) = (names.join(", "), vec![row; rows].join(", "));
@@ -201,7 +225,7 @@ impl Destination<'_> {
 
     fn insert(&self, sql: &str, rows: &[Row], rowids: &[i64]) -> Result<()> {
         let values = rows.iter().enumerate().flat_map(|(index, row)| {
-            let rowid = rowids.get(index).filter(|_| self.keeps_rowids);
+            let rowid = rowids.get(index);
             let stored = stored_values(self.table, row).map(|it| it as &dyn ToSql);
             stored.chain(rowid.map(|it| it as &dyn ToSql))
         });

@@ -37,7 +37,7 @@ pub(crate) fn move_into_range(tables: Tables<'_>, table: &Table) -> Result<i64> 
     Ok(added)
 }
 
-/// The tables that have rows, and only such as keep small numbers: imported ones, or those from before format 9.
+/// The tables that have rows, and only such as keep small numbers: those from before format 9, or whose numbers the app has chosen.
 pub(crate) fn tables_with_small_rowids(tables: Tables<'_>) -> Result<Vec<TableId>> {
     let mut found = Vec::new();
     for table in tables_with_own_rowids(tables).filter(|_| tables.catalog().installed()) {

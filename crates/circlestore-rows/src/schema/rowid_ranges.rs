@@ -19,6 +19,12 @@ pub(crate) fn first_rowid(device: u16, largest: Option<i64>) -> Option<i64> {
     (largest < Some(RANGES.start)).then_some(first)
 }
 
+/// The rowid of a row that the founder imports, whose range is the first. It is the source's plus the start of the ranges,
+/// as far as that keeps it within them and after the `last` row's.
+pub(crate) fn of_imported(in_the_source: Option<i64>, last: i64) -> i64 {
+    (RANGES.start + in_the_source.unwrap_or(1).clamp(1, RANGES.start / 2)).max(last + 1)
+}
+
 /// SQL for the rowid of a new row in the table with this quoted name.
 pub(crate) fn expression(name: &str) -> String {
     format!("{FUNCTION}((SELECT max(_rowid_) FROM main.{name}))")

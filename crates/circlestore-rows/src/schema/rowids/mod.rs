@@ -231,6 +231,13 @@ fn triggers(schema: &Schema) -> impl Iterator<Item = (&str, &str)> {
     })
 }
 
+/// Whether a search index numbers its entries by a device's own rowids.
+pub(crate) fn are_own_in_index(schema: &Schema, plan: &SearchPlan) -> bool {
+    let uses = RowidUses::default();
+    let index = (uses.definitions(schema).relations).get(&plan.name.to_ascii_lowercase());
+    index.and_then(|it| it.rowid?.rowid).is_some()
+}
+
 /// Whether a trigger may give rowids of its own choice to the rows that it inserts into this table.
 pub(crate) fn may_trigger_choose_rowids(schema: &Schema, table: TableId) -> bool {
     triggers(schema).any(|(_, sql)| {

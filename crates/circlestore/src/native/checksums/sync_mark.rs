@@ -119,8 +119,12 @@ fn ends_before(log: &Path, mark: Mark) -> io::Result<bool> {
         outcome => outcome.map(|()| true),
     };
     let mut header = [0; LOG_HEADER_BYTES];
-    if !fill(&mut header)? {
+    // Any SQLite empties a log that it has moved.
+    if !fill(&mut header[..1])? {
         return Ok(false);
+    }
+    if !fill(&mut header[1..])? {
+        return Ok(true);
     }
     let word = match header[3] & 1 {
         0 => u32::from_le_bytes,
