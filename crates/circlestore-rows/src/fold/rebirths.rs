@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
 
-use super::confirmed::Confirmed;
+use super::{confirmed::Confirmed, verdict};
 use crate::{
     Born, Result,
     key::Key,
@@ -103,31 +103,19 @@ impl<'a> Rebirths<'a> {
             return Ok(());
         };
         let mut like = vec![Default::default(); former.columns.len()];
-        let before = self.before();
-        let namesake =
-            |id: usize| table.column_named_at(&former.columns[id].name_at(before), position);
-        for (id, value) in like.iter_mut().enumerate() {
-            (namesake(id).into_iter()).for_each(|it| *value = row[it].clone());
+        for (id, column) in former.columns.iter().enumerate() {
+            let namesake = table.column_named_at(&column.name_at(self.before()), position);
+            (namesake.into_iter()).for_each(|it| like[id] = row[it].clone());
         }
-        // Rows that cannot have come from the dropped table are the same only if their values are.
-        let effects = catalog.schema().side_effects().iter();
-        let is_a_copy = effects
-            .filter(|it| it.table == former.id)
-            .any(|it| match it.kind {
-                SideEffectKind::Copied { .. } | SideEffectKind::Carried { .. } => true,
-                SideEffectKind::Read(_) | SideEffectKind::DrawnOn(_) => it.position == position,
-                _ => false,
-            });
-        let differs = |old: Row| {
-            let mut columns = former.changeable_columns(self.before());
-            columns.any(|id| namesake(id).is_some() && old[id] != like[id])
-        };
-        if !is_a_copy
-            && !table.merges_inserts
-            && self.tables.row(former, &like)?.is_some_and(differs)
-        {
-            let keys = catalog.referenced_values(table.id, row);
-            self.replaced.extend(keys);
+        for key in catalog.referenced_keys(former.id) {
+            if let Some(values) = key.values(&like)
+                && let Some(found) = self.tables.parent(key.references[0], &values)?
+                && let Some(old) = self.tables.row(former, &found)?
+                && !self.has_become((former, &old), (table, row))?
+            {
+                self.replaced
+                    .extend(catalog.referenced_values(table.id, row));
+            }
         }
         let names = |table: &Table, key: &[KeyColumn], at| {
             let names = key.iter().map(|it| table.columns[it.column].name_at(at));
@@ -146,6 +134,42 @@ impl<'a> Rebirths<'a> {
             self.arrived.extend(key.map(|it| (it, born)));
         }
         Ok(())
+    }
+
+    /// Whether a row of a dropped table is this row of its heir. Unless the copy can be followed row by row, their
+    /// columns of the same names must have the same values.
+    fn has_become(
+        &self,
+        (former, old): (&Table, &Row),
+        (heir, row): (&Table, &Row),
+    ) -> Result<bool> {
+        let (catalog, position) = (self.tables.catalog(), self.position);
+        let schema = catalog.schema();
+        for (index, effect) in (schema.rewrites().len()..).zip(schema.side_effects()) {
+            if let SideEffectKind::Copied { into, conversion } = &effect.kind
+                && (effect.position, effect.table, *into) == (position, former.id, heir.id)
+                && let Ok(copy) = verdict(catalog.convert(index, conversion, old))?
+                && copy.is_kept
+            {
+                // The migration may have numbered the copies, or changed their other values afterwards.
+                let mut keys = catalog
+                    .referenced_keys(heir.id)
+                    .iter()
+                    .flat_map(|it| &it.columns);
+                let outputs = || conversion.outputs.iter().zip(&copy.values);
+                return Ok(keys.all(|key| {
+                    outputs().all(|(output, value)| {
+                        output.column != key.column || value.is_null() || *value == row[key.column]
+                    })
+                }));
+            }
+        }
+        let is_same = |id: usize| {
+            let namesake =
+                heir.column_named_at(&former.columns[id].name_at(self.before()), position);
+            namesake.is_none_or(|it| row[it] == old[id])
+        };
+        Ok(heir.merges_inserts || former.changeable_columns(self.before()).all(is_same))
     }
 
     /// The columns of the keys that have had identities until now.

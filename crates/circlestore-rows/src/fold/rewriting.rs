@@ -296,6 +296,9 @@ impl<'a> Rewriting<'a> {
         let may_change_keys = has(SideEffectKind::KeyAssigned);
         let may_replace_rows = has(SideEffectKind::Refilled)
             || has(SideEffectKind::Seeded) && has(SideEffectKind::Emptied);
+        // A rebuild may leave a row out of its copy, and insert another there.
+        let may_substitute_rows = has(SideEffectKind::Sifted)
+            && (has(SideEffectKind::Seeded) || has(SideEffectKind::Filled));
         // Which row has become which cannot be told, since two may have swapped their keys. Late changes lose
         // for that, but children could not follow.
         let is_free =
@@ -316,7 +319,8 @@ impl<'a> Rewriting<'a> {
             }
             let may_be_another = match self.rebirths {
                 // As in a write, a row that is put in another's place is an edit where the table merges inserts.
-                Some(_) => may_replace_rows && !table.merges_inserts || may_change_keys,
+                Some(_) if table.merges_inserts => may_change_keys,
+                Some(_) => may_replace_rows || may_change_keys || may_substitute_rows,
                 None => may_replace_rows,
             };
             let successor = match &new {
@@ -350,7 +354,7 @@ impl<'a> Rewriting<'a> {
     /// Refuses a new row that has a deleted one's referenced value, if that one's children would become its own.
     ///
     /// Nobody can see whether circles have any. In the store, as in a write, children stay by a reference with no delete
-    /// action. So do those of a table that the migration fills again too.
+    /// action. So do those of a table that the migration fills again too, and those whose references it works out anew.
     fn refuse_passing_children_on(&self, table: &Table, new: &Row) -> Result<()> {
         let (catalog, position) = (self.tables.catalog(), self.position);
         for key in catalog.referenced_keys(table.id) {
@@ -368,6 +372,7 @@ impl<'a> Rewriting<'a> {
                     && !self.has_had(id.child, SideEffectKind::Emptied);
                 if (reference.since < position || table.since == position)
                     && self.table(id.child).since < position
+                    && !self.assigns_to(id)
                     && reference.holds_at(position)
                     && (can_cross(catalog.schema(), id)
                         || would_be_taken && !self.children(id, &values)?.is_empty())
@@ -380,6 +385,24 @@ impl<'a> Rewriting<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Whether the migration gives new values to a reference's own columns.
+    fn assigns_to(&self, id: ReferenceId) -> bool {
+        let catalog = self.tables.catalog();
+        let (schema, columns) = (catalog.schema(), &catalog.reference(id).columns);
+        let rewrites = schema
+            .rewrites_at(self.position)
+            .filter(|it| it.table == id.child);
+        let mut outputs = rewrites
+            .flat_map(|it| &it.conversion)
+            .flat_map(|it| &it.outputs);
+        let effects = schema.side_effects().iter();
+        let mut effects = effects.filter(|it| (it.position, it.table) == (self.position, id.child));
+        outputs.any(|it| !it.only_fills && columns.contains(&it.column))
+            || effects.any(|it| {
+                matches!(&it.kind, SideEffectKind::Assigned(_, to) if columns.iter().any(|id| to.contains(id)))
+            })
     }
 
     /// Whether the migration has had this effect on a table.

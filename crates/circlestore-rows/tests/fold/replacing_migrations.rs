@@ -19,9 +19,16 @@ fn with_a_child(is_in_a_circle: bool, reference: &str) -> Device {
     );
     let mut device = Device::new(&schema, &[A]);
     device.write(&format!(
-        "INSERT INTO ward VALUES (1, '1', 'East'); INSERT INTO chart VALUES ({value} 'c', 1)"
+        "INSERT INTO ward VALUES (1, '1', 'East'), (0, '0', 'North'); INSERT INTO chart VALUES ({value} 'c', 1)"
     ));
     device
+}
+
+/// A rebuild of `ward` that inserts what follows into the copy.
+fn rebuild(rows: &str) -> String {
+    format!(
+        "CREATE TABLE copy {WARD}; INSERT INTO copy {rows}; DROP TABLE ward; ALTER TABLE copy RENAME TO ward"
+    )
 }
 
 const BY_KEY: &str = "INTEGER REFERENCES ward ON DELETE CASCADE";
@@ -45,6 +52,28 @@ fn a_migration_that_replaces_a_parent_loses_however_it_is_spelt() {
         ),
         (BY_KEY, &again),
         (BY_CODE, &again),
+        (BY_KEY, &rebuild("SELECT id + 1, code, name FROM ward")),
+        (
+            BY_KEY,
+            &rebuild("SELECT row_number() OVER (ORDER BY id), code, name FROM ward"),
+        ),
+        (BY_CODE, &rebuild("VALUES (7, '1', 'West')")),
+        (
+            BY_KEY,
+            &rebuild("SELECT * FROM ward WHERE id <> 1; INSERT INTO copy VALUES (1, '1', 'West')"),
+        ),
+        (
+            BY_KEY,
+            &rebuild(
+                "SELECT * FROM ward WHERE id <> 1; INSERT INTO copy SELECT max(id) + 1, '1', 'West' FROM copy",
+            ),
+        ),
+        (
+            BY_KEY,
+            &rebuild(
+                "SELECT * FROM ward WHERE id = (SELECT min(id) FROM ward); INSERT INTO copy VALUES (1, '1', 'West')",
+            ),
+        ),
         (BY_CODE, "REPLACE INTO ward VALUES (1, '1', 'West')"),
         (BY_CODE, "REPLACE INTO ward VALUES (2, '1', 'West')"),
         (
@@ -85,6 +114,27 @@ fn a_migration_may_still_edit_a_parent_or_seed_it_again_as_it_was() {
             "West",
         ),
         (&again, "East"),
+        (
+            &rebuild(
+                "SELECT id, code, upper(name) FROM ward; INSERT INTO copy VALUES (2, '2', '')",
+            ),
+            "EAST",
+        ),
+        (
+            &rebuild(
+                "SELECT ward.id, ward.code, ward.name FROM ward JOIN ward AS other ON other.id = 0",
+            ),
+            "East",
+        ),
+        (
+            &rebuild("SELECT id + 0, code, upper(name) FROM ward"),
+            "EAST",
+        ),
+        (
+            &(rebuild("SELECT id + 1, id + 1, name FROM ward")
+                + "; UPDATE chart SET ward = ward + 1"),
+            "East",
+        ),
     ] {
         let mut device = with_a_child(true, BY_KEY);
         device.migrate(sql);
