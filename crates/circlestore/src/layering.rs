@@ -1,5 +1,5 @@
 //! A test that no import cycle crosses the top-level modules of this crate or of the relay, or the
-//! folders of `circlestore-rows`, and that sending keeps to its own folder.
+//! folders of `circlestore-rows`, and that syncing keeps to its layers.
 //!
 //! It reads the source as text. A name that `lib.rs` exports counts for the module that it comes
 //! from. Comments and unit tests do not count.
@@ -7,7 +7,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 /// For each top-level module, the others that it names.
@@ -41,17 +41,11 @@ fn the_schema_is_the_only_folder_of_the_rows_that_is_in_a_cycle() {
 /// So what it plans follows from the database, the rosters and the situation that it is given.
 #[test]
 fn the_planner_of_sending_can_change_nothing_and_knows_no_connection() {
-    let code = code_in(&Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/send/plan"));
+    let code = code_in(&sync_folder().join("send/plan"));
     let named = BTreeSet::from_iter(words(&code));
     assert!(named.contains("Situation"));
     let barred = [
-        "Syncer",
-        "Session",
-        "ReceiveBatch",
-        "Sender",
-        "Pipeline",
-        "Device",
-        "Outgoing",
+        "Syncer", "Session", "Replica", "Batch", "Sender", "Pipeline", "Device", "Outgoing",
         "now_ms",
     ];
     assert_eq!(barred.iter().find(|it| named.contains(*it)), None);
@@ -60,32 +54,73 @@ fn the_planner_of_sending_can_change_nothing_and_knows_no_connection() {
     }
 }
 
-/// The compiler then keeps the rest of the syncer to what `send/mod.rs` exports.
+/// The compiler then keeps the rest of the syncer to its methods.
 #[test]
-fn sending_shows_the_rest_of_the_syncer_no_module_and_no_field_of_its_state() {
-    let send = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/send");
-    let modules = code_in(&send.join("mod.rs"));
-    assert_eq!(modules.lines().find(|it| it.contains(") mod ")), None);
-    let sender = code_in(&send.join("sender.rs"));
+fn the_sender_shows_the_rest_of_the_syncer_no_field_of_its_state() {
+    let sender = code_in(&sync_folder().join("send/sender.rs"));
     let (_, fields) = sender.split_once("struct Sender {").unwrap();
     let (fields, _) = fields.split_once('}').unwrap();
     assert!(!fields.replace("pub(super)", "").contains("pub"));
 }
 
 #[test]
-fn the_way_of_an_ordinary_write_names_no_copy_undo_or_recovery() {
-    let receive = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync/receive");
-    let barred = [
-        "copies",
-        "OtherCopies",
-        "Undo",
-        "recovery",
-        "legacy_restarts",
-    ];
-    for file in ["inbound.rs", "writes.rs", "sequences.rs"] {
-        let code = code_in(&receive.join(file));
+fn no_import_cycle_crosses_the_files_of_syncing() {
+    let imports = imports_of_sync_files();
+    assert!(imports["syncer/dispatch"].contains("receive/blocks"));
+    assert!(imports["replica"].contains("replica/commit"));
+    assert_eq!(in_cycles(imports), Imports::new());
+}
+
+/// The table in `sync/mod.rs` is the rule, so it cannot fall out of date.
+#[test]
+fn each_module_of_syncing_names_only_those_below_it_in_the_table() {
+    let text = fs::read_to_string(sync_folder().join("mod.rs")).unwrap();
+    let rows = text.lines().filter_map(|it| it.strip_prefix("//! | `"));
+    let layers = Vec::from_iter(rows.flat_map(|it| words(it.split('|').next().unwrap())));
+    let place = |module: &str| layers.iter().position(|it| *it == module).expect(module);
+    for (module, named) in imports_of_sync_modules() {
+        let above = named.iter().find(|it| place(it) < place(&module));
+        assert_eq!(above, None, "{module}");
+    }
+}
+
+#[test]
+fn only_the_syncer_joins_the_parts_that_load_send_and_publish() {
+    let imports = imports_of_sync_modules();
+    let parts = ["load", "send", "publish", "enrolment"];
+    for part in parts {
+        assert!(imports["syncer"].contains(part));
+        let other = parts.iter().find(|it| imports[part].contains(**it));
+        assert_eq!(other, None, "{part}");
+    }
+}
+
+#[test]
+fn the_fold_of_an_ordinary_write_names_no_copy_hold_undo_or_recovery() {
+    let named = &imports_of_sync_modules()["writes"];
+    let allowed = ["audiences", "batch", "body", "outcomes", "signal", "state"];
+    assert_eq!(Vec::from_iter(named), allowed);
+    let code = code_in(&sync_folder().join("writes"));
+    let barred = ["recovery", "withheld", "is_on_hold", "successor", "Undo"];
+    assert_eq!(words(&code).find(|it| barred.contains(it)), None);
+}
+
+#[test]
+fn the_plan_of_an_ordinary_write_names_no_copy_or_recovery() {
+    for file in ["mod.rs", "planner.rs", "order.rs", "writes.rs", "parts.rs"] {
+        let code = code_in(&sync_folder().join("send/plan").join(file));
+        let barred = ["recovery", "OtherCopies", "tallies", "later_deletes"];
         assert_eq!(words(&code).find(|it| barred.contains(it)), None, "{file}");
     }
+}
+
+#[test]
+fn each_path_of_a_nested_import_is_found() {
+    let paths = paths_in("{ Error, sync::{load::{self, work}, Syncer}, }; f()");
+    assert_eq!(
+        paths,
+        ["Error", "sync/load", "sync/load/work", "sync/Syncer"]
+    );
 }
 
 #[test]
@@ -141,6 +176,95 @@ fn imports_in(source: &Path) -> Imports {
         imports.insert(module, others);
     }
     imports
+}
+
+fn sync_folder() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("src/sync")
+}
+
+/// For each top-level module of `sync/`, the others that it names.
+fn imports_of_sync_modules() -> Imports {
+    let top = |file: &str| file.split('/').next().unwrap().to_owned();
+    let mut imports = Imports::new();
+    for (file, named) in imports_of_sync_files() {
+        let others = named
+            .iter()
+            .map(|it| top(it))
+            .filter(|it| *it != top(&file));
+        imports.entry(top(&file)).or_default().extend(others);
+    }
+    imports
+}
+
+/// The same for each file, under a name such as `send/plan` or `send/plan/order`.
+fn imports_of_sync_files() -> Imports {
+    let mut files = BTreeMap::new();
+    add_files(&sync_folder(), "", &mut files);
+    // What `sync/mod.rs` exports can also be named as `crate::Syncer`, or `crate::sync::Syncer`.
+    let exports = paths_in(files.remove("").unwrap().split_once("self::").unwrap().1);
+    let file_of = |path: &str| {
+        let name = format!("/{}", path.trim_start_matches("sync/"));
+        let exported = exports.iter().find(|it| it.ends_with(&name));
+        let mut path = exported
+            .map(String::as_str)
+            .or(path.strip_prefix("sync/"))?;
+        while !files.contains_key(path) {
+            path = path.rsplit_once('/')?.0;
+        }
+        Some(path.to_owned())
+    };
+    let named_by = |(file, code): (&String, &String)| {
+        let own = format!("sync/{file}/");
+        let parent = own[..=own.trim_end_matches('/').rfind('/').unwrap()].to_owned();
+        let (code, mut paths) = (code.replace("(in crate::", "(in "), Vec::new());
+        for (start, base) in [("crate::", ""), ("super::", &parent), ("self::", &own)] {
+            let trees = code.split(start).skip(1).flat_map(paths_in);
+            paths.extend(trees.map(|it| format!("{base}{it}")));
+        }
+        // A folder's own file names the others in it without an import.
+        let ends = code.split("::").filter_map(|it| words(it).last());
+        paths.extend(ends.map(|it| format!("{own}{it}")));
+        let named = paths.iter().filter_map(|it| file_of(it));
+        (file.clone(), named.filter(|it| it != file).collect())
+    };
+    files.iter().map(named_by).collect()
+}
+
+fn add_files(folder: &Path, module: &str, files: &mut BTreeMap<String, String>) {
+    for path in fs::read_dir(folder).unwrap().map(|it| it.unwrap().path()) {
+        let name = match path.file_stem().unwrap().to_str().unwrap() {
+            "mod" => module.to_owned(),
+            stem => format!("{module}/{stem}").trim_matches('/').to_owned(),
+        };
+        match path.is_dir() {
+            true => add_files(&path, &name, files),
+            false => drop(files.insert(name, code_in(&path))),
+        }
+    }
+}
+
+/// The paths in the tree that `text` starts with, with `/` between their names.
+fn paths_in(text: &str) -> Vec<String> {
+    let (mut paths, mut prefixes, mut path) = (Vec::new(), Vec::new(), String::new());
+    for character in text.chars() {
+        match character {
+            '{' if path.is_empty() || path.ends_with(':') => prefixes.push(path.clone()),
+            ',' | '}' if !prefixes.is_empty() => {
+                let prefix = prefixes.last().unwrap().clone();
+                paths.extend((path != prefix).then_some(path));
+                if character == '}' {
+                    prefixes.pop();
+                }
+                path = prefixes.last().cloned().unwrap_or_default();
+            }
+            _ if character.is_alphanumeric() || "_:".contains(character) => path.push(character),
+            _ if prefixes.is_empty() => break,
+            _ => {}
+        }
+    }
+    paths.extend((!path.is_empty()).then_some(path));
+    let tidy = |it: &String| it.trim_end_matches("::self").replace("::", "/");
+    paths.iter().map(tidy).collect()
 }
 
 /// The code of a file, or of all those in a folder.

@@ -13,7 +13,6 @@ const ADMISSION: &str = "circlestore-relay/src/sequencer/admission.rs";
 const NUMBERING: &str = "circlestore-relay/src/sequencer/numbering.rs";
 const CIRCLE: &str = "circlestore-protocol/src/roster/circle/mod.rs";
 const COMPOSE: &str = "circlestore-protocol/src/compose.rs";
-const COPIES: &str = "circlestore/src/sync/copies.rs";
 const IDENTITY: &str = "circlestore/src/storage/identity.rs";
 const CIPHER: &str = "circlestore-pages/src/format/cipher.rs";
 const EPOCHS: &str = "circlestore-protocol/src/roster/epochs.rs";
@@ -50,7 +49,7 @@ pub const MUTANTS: &[Mutant] = &[
     ]},
     Mutant { name: "the-end-of-a-hold-shows-earlier-states", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/receive/on_hold.rs", "rereading::begin(batch)",
-            "super::writes::rewind_cursors(batch)?; Ok(batch.database.rows_mut().purge_all()?)"),
+            "rereading::rewind_cursors(batch)?; Ok(batch.database.rows_mut().purge_all()?)"),
     ]},
     Mutant { name: "a-feed-misses-what-is-loaded", breaks: Agreement, edits: &[
         edit("circlestore-rows/src/state/feed/recorder.rs", "it.set_stale(audience, true)", "it.is_stale(audience).map(drop)"),
@@ -77,7 +76,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/chain.rs", "require(!fails,", "require(!fails || true,"),
     ]},
     Mutant { name: "summaries-are-believed", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/sync_state.rs", "true_summary.tagged(key) != *summary", "true_summary.tagged(key) != *summary && false"),
+        edit("circlestore/src/sync/state/mod.rs", "true_summary.tagged(key) != *summary", "true_summary.tagged(key) != *summary && false"),
     ]},
     Mutant { name: "a-moved-write-names-no-other-copy", breaks: Liveness, edits: &[
         edit("circlestore/src/sync/send/plan/shared_writes.rs", "OtherCopies::to_name(hashes).or(", "OtherCopies::to_name(hashes).filter(|_| false).or("),
@@ -95,7 +94,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/fold/reads.rs", "Ok(table.merges_inserts", "Ok(false && table.merges_inserts"),
     ]},
     Mutant { name: "all-devices-have-one-number", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/rosters.rs", "(me.span.from, me.ordinal as u16)", "(me.span.from, 0)"),
+        edit("circlestore/src/sync/replica/directory.rs", "(me.span.from, me.ordinal as u16)", "(me.span.from, 0)"),
     ]},
     Mutant { name: "a-returned-parent-keeps-its-children", breaks: Order, edits: &[
         edit("circlestore-rows/src/capture/actions.rs", "if !history.deleted_by_app &&", "if history.changed_by_action || !history.deleted_by_app &&"),
@@ -196,7 +195,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/sync/send/plan/writes.rs", "!may_be_beaten }", "!may_be_beaten || true }"),
     ]},
     Mutant { name: "no-withdrawal", breaks: Order, edits: &[
-        edit("circlestore/src/sync/send/plan/writes.rs", "if !self.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
+        edit("circlestore/src/sync/send/plan/writes.rs", "if !planner.is_known_to_hold(item) { return (is_level && first)", "if false { return (is_level && first)"),
     ]},
     Mutant { name: "footprints-lack-parents", breaks: Agreement, edits: &[
         edit(FOOTPRINT, "self.note(Subject::Parent(value), Mode::Read);", "let _ = value;"),
@@ -221,20 +220,20 @@ pub const MUTANTS: &[Mutant] = &[
         edit(CIRCLE, "role_since(decided_at)? == Role::Manager", "role_since(decided_at)? != Role::ReadOnly"),
     ]},
     Mutant { name: "relays-word-hides-rows", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/connection/handshake.rs", "(CloseReason::Revoked, _) if syncer.sync_state.revoked => {}",
-            "(CloseReason::Revoked, _) => syncer.transact(crate::sync::receive::writes::replay_store)?,"),
+        edit("circlestore/src/sync/syncer/hearing.rs", "(CloseReason::Revoked, _) if replica.sync_state.revoked => {}",
+            "(CloseReason::Revoked, _) => replica.transact(crate::sync::audiences::rereading::replay_store)?,"),
     ]},
     Mutant { name: "revoked-device-keeps-its-seed", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/kept_keys.rs", "traces::erase_seed(batch.database, batch.identity.keys())", "Ok(())"),
+        edit("circlestore/src/sync/revocation/kept_keys.rs", "traces::erase_seed(batch.database, batch.identity.keys())", "Ok(())"),
     ]},
     Mutant { name: "revoked-device-is-served-as-any", breaks: Secrecy, edits: &[
         edit("circlestore-relay/src/session/greeting.rs", "if is_revoked {", "if is_revoked && false {"),
     ]},
     Mutant { name: "codes-expire-by-the-phones-clock", breaks: Outcome, edits: &[
-        edit(OUTBOUND, "syncer.greeting.relay_unix_ms(basis.now_ms)", "syncer.device.0.entropy.unix_ms()"),
+        edit(OUTBOUND, "replica.clock.unix_ms(basis.now_ms)", "replica.device.0.entropy.unix_ms()"),
     ]},
     Mutant { name: "codes-are-cancelled-by-the-phones-clock", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/send/unasked.rs", "syncer.greeting.relay_unix_ms(basis.now_ms)", "syncer.device.0.entropy.unix_ms()"),
+        edit("circlestore/src/sync/send/unasked.rs", "replica.clock.unix_ms(basis.now_ms)", "replica.device.0.entropy.unix_ms()"),
     ]},
     Mutant { name: "heads-not-checked", breaks: Detection, edits: &[
         edit("circlestore-protocol/src/chain.rs", "self.check_seen(part.seen)?;", ""),
@@ -418,20 +417,20 @@ pub const MUTANTS: &[Mutant] = &[
 
     Mutant { name: "write-sequences-need-not-rise", breaks: Order, edits: &[
         edit(NUMBERING, "SequenceNumbers::admit(last, last_write, entry)", "SequenceNumbers::admit(last, last_write.filter(|_| false), entry)"),
-        edit(COPIES, "if identity::is_by_another_copy(batch.database, &proof)?", "if false"),
+        edit("circlestore/src/sync/copies/noticing.rs", "if identity::is_by_another_copy(batch.database, &proof)?", "if false"),
     ]},
     Mutant { name: "a-copy-resends-what-another-took", breaks: Order, edits: &[
-        edit(COPIES, "if is_final {", "if is_final && false {"),
-        edit("circlestore/src/sync/send/plan/shared_writes.rs", "if !others.moved().iter().any(may_hold_it) {", "if true || others.moved().iter().any(may_hold_it) {"),
+        edit("circlestore/src/sync/outcomes/verdicts.rs", "if is_final {", "if is_final && false {"),
+        edit("circlestore/src/sync/outcomes/in_doubt.rs", "if !others.moved().iter().any(may_hold_it) {", "if true || others.moved().iter().any(may_hold_it) {"),
     ]},
     Mutant { name: "a-copy-gives-up-its-new-writes", breaks: Outcome, edits: &[
         edit(IDENTITY, "(!is_moved || is_unaccounted(database, item))", "(!is_moved || true)"),
     ]},
     Mutant { name: "a-copy-rejects-what-another-logged", breaks: Outcome, edits: &[
-        edit(COPIES, "identity::is_unaccounted(database, item) || copies.any(may_hold_it)", "false && copies.any(may_hold_it)"),
+        edit("circlestore/src/sync/outcomes/in_doubt.rs", "identity::is_unaccounted(database, item) || copies.any(may_hold_it)", "false && copies.any(may_hold_it)"),
     ]},
     Mutant { name: "a-copy-ends-with-its-old-id", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/revocation.rs", "if copies::has_enrolled_successor(batch.database, batch.sync_state) {", "if false {"),
+        edit("circlestore/src/sync/revocation/ending.rs", "if batch.sync_state.has_enrolled_successor(batch.database) {", "if false {"),
     ]},
     Mutant { name: "a-block-runs-into-a-removal", breaks: Saved, edits: &[
         edit("circlestore-relay/src/fanout/page.rs", "removals.min().map(", "removals.take(0).min().map("),
@@ -441,13 +440,13 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-relay/src/trimming/sweep.rs", "&& !trim_points.stands_on(audience, position)", ""),
     ]},
     Mutant { name: "load-takes-own-writes-as-applied", breaks: Outcome, edits: &[
-        edit("circlestore/src/sync/receive/verdicts.rs", "audiences.iter().map(|it| it.0);", "audiences.iter().map(|it| it.0).take(0);"),
+        edit("circlestore/src/sync/outcomes/verdicts.rs", "audiences.iter().map(|it| it.0);", "audiences.iter().map(|it| it.0).take(0);"),
     ]},
     Mutant { name: "a-user-seconds-her-own-full_checkpoint", breaks: Saved, edits: &[
         edit("circlestore-relay/src/trimming/trim_basis.rs", "full_checkpoint.user != second.user", "full_checkpoint.position != second.position"),
     ]},
     Mutant { name: "a-witness-vouches-without-comparing", breaks: Detection, edits: &[
-        edit("circlestore/src/sync/publish/witness.rs", "own.is_none_or(|own| own == SealedManifest::claim(contents.digest, &contents.chain))",
+        edit("circlestore/src/sync/writes/witness.rs", "own.is_none_or(|own| own == SealedManifest::claim(contents.digest, &contents.chain))",
             "own.is_none_or(|_| contents.rows < u64::MAX)"),
     ]},
     Mutant { name: "relays-trim-on-a-lone-keepers-word", breaks: Saved, edits: &[
@@ -506,11 +505,11 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-rows/src/capture/recorder.rs", "children_left?;", "drop(children_left);"),
     ]},
     Mutant { name: "the-outbox-does-not-wait-for-imported-rows", breaks: Order, edits: &[
-        edit(OUTBOUND, "match syncer.session.owes_first_rows() {", "match syncer.session.owes_first_rows() && false {"),
+        edit(OUTBOUND, "match replica.session.owes_first_rows() {", "match replica.session.owes_first_rows() && false {"),
     ]},
     Mutant { name: "an-imported-store-is-replayed", breaks: Detection, edits: &[
         edit("circlestore-relay/src/checkpoints/offer.rs", "[first_pin,", "[first_pin.min(Position::START),"),
-        edit("circlestore/src/sync/receive/writes.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
+        edit("circlestore/src/sync/writes/folding.rs", "is_some_and(|it| it.has_rows)", "is_some_and(|it| it.has_rows && false)"),
     ]},
     Mutant { name: "a-restored-relay-takes-writes-at-once", breaks: Secrecy, edits: &[
         edit("circlestore-relay/src/transfer/mod.rs", "if ending == Ending::Stopped {", "if ending == Ending::Stopped && false {"),
@@ -522,10 +521,10 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/resumes.rs", "it.position <= decided_at", "it.position <= decided_at || true"),
     ]},
     Mutant { name: "no-lost-write-is-sent-again", breaks: Saved, edits: &[
-        edit("circlestore/src/sync/recovery/own_parts.rs", "return Ok(Part::Missing);", "return Ok([Part::Present, Part::Missing][0]);"),
+        edit("circlestore/src/sync/outcomes/own_parts.rs", "return Ok(Part::Missing);", "return Ok([Part::Present, Part::Missing][0]);"),
     ]},
     Mutant { name: "every-write-in-question-is-sent-again", breaks: Liveness, edits: &[
-        edit("circlestore/src/sync/recovery/own_parts.rs", ".write < number", ".write < number || true"),
+        edit("circlestore/src/sync/outcomes/own_parts.rs", ".write < number", ".write < number || true"),
     ]},
     Mutant { name: "a-write-in-question-keeps-its-verdict", breaks: Outcome, edits: &[
         edit("circlestore/src/storage/questioned.rs", "SET in_question = TRUE", "SET in_question = 0"),
@@ -534,22 +533,22 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/storage/questioned.rs", "=> (state, Some(OutboxItem::INCOMPLETE)),", "=> (state, error),"),
     ]},
     Mutant { name: "a-copy-that-has-lost-is-erased", breaks: Saved, edits: &[
-        edit("circlestore/src/sync/recovery/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),
+        edit("circlestore/src/sync/losses/lists.rs", "if authors.is_empty() {", "if authors.is_empty() || true {"),
     ]},
     Mutant { name: "a-circle-is-carried-over-whatever-it-rests-on", breaks: Order, edits: &[
-        edit("circlestore/src/sync/recovery/carrying.rs", ".chain.last() <= cut {", ".chain.last() <= cut || true {"),
+        edit("circlestore/src/sync/losses/carrying.rs", ".chain.last() <= cut {", ".chain.last() <= cut || true {"),
     ]},
     Mutant { name: "a-copy-with-half-a-write-is-a-source", breaks: Order, edits: &[
-        edit("circlestore/src/sync/recovery/carrying.rs", "Ok(has_half_a_write ||", "Ok(has_half_a_write && false ||"),
+        edit("circlestore/src/sync/losses/carrying.rs", "Ok(has_half_a_write ||", "Ok(has_half_a_write && false ||"),
     ]},
     Mutant { name: "a-device-that-has-read-further-stops-no-relay", breaks: Liveness, edits: &[
         edit("circlestore-relay/src/sequencer/recovery/standing.rs", "&& (!has_resumed_since || has_a_later_resume)", "&& false"),
     ]},
     Mutant { name: "a-lost-removal-raises-no-doubt", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/recovery/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
+        edit("circlestore/src/sync/losses/doubts.rs", ".filter(|it| it.raise_doubt(rosters))", ".filter(|it| it.raise_doubt(rosters) && false)"),
     ]},
     Mutant { name: "anyones-confirmation-ends-a-doubt", breaks: Secrecy, edits: &[
-        edit("circlestore/src/sync/recovery/doubts.rs", ".any(is_trusted)", ".any(|it| is_trusted(it) || true)"),
+        edit("circlestore/src/sync/losses/doubts.rs", ".any(is_trusted)", ".any(|it| is_trusted(it) || true)"),
     ]},
     Mutant { name: "an-invite-needs-no-pass", breaks: Secrecy, edits: &[
         edit("circlestore-protocol/src/roster/passes.rs", "maker.is_some_and(|maker| self.has_member(store, maker, position))", "maker.is_some()"),
@@ -561,7 +560,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore/src/storage/outbox.rs", "database.put(LAST_SEQ, &database.outbox.last_seq)?;", ""),
     ]},
     Mutant { name: "no-receipt-may-be-forgotten", breaks: Detection, edits: &[
-        edit("circlestore/src/sync/receive/own_writes.rs", "!may_be_forgotten.contains(&at)", "!may_be_forgotten.contains(&at) || true"),
+        edit("circlestore/src/sync/outcomes/own_writes.rs", "!may_be_forgotten.contains(&at)", "!may_be_forgotten.contains(&at) || true"),
     ]},
     Mutant { name: "purge-leaves-files", breaks: Secrecy, edits: &[
         edit("circlestore/src/storage/file_store/purging.rs", "} else if audience == Audience::Store {", "} else if audience != Audience::Store {"),

@@ -412,6 +412,9 @@ fn split_mark(bytes: &[u8]) -> Option<(SchemaMark, &[u8])> {
     Some((decode_canonical(mark).ok()?, body))
 }
 
+/// A write's parts that this device folds.
+pub(in crate::sync) type OpenedWrite = Vec<(Audience, PartBody)>;
+
 #[cfg(test)]
 mod tests {
     use circlestore_protocol::CircleId;

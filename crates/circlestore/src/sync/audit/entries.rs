@@ -9,7 +9,7 @@ use serde_json::{Value as Json, json};
 
 use crate::{
     storage::{describe, kind_of},
-    sync::sync_state::SyncState,
+    sync::state::SyncState,
 };
 
 /// One write or roster change.

@@ -14,8 +14,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::{RowFilter, Value};
 
-use self::entries::{name_of, roster_audit_action};
-use super::{body::PartBody, sync_state::SyncState};
+use super::{body::PartBody, connection::greeting, state::SyncState};
 use crate::{Device, Error, Result, Tampering, storage::Database};
 
 pub use self::entries::{AuditAction, LogEntry};
@@ -169,7 +168,7 @@ impl Audit {
                 return Err(Error::NotAMember(self.trail.audience()));
             }
             ToDevice::Bye(CloseReason::WrongRelay) => {
-                return Err(super::connection::greeting::wrong_relay(&self.relay));
+                return Err(greeting::wrong_relay(&self.relay));
             }
             ToDevice::Bye(close_reason) => {
                 return Err(Error::RelayUnreachable(format!(
@@ -356,7 +355,7 @@ impl Audit {
                     .filter(|roster| roster.audience == audience)
                     .ok_or(misplaced)?;
                 (
-                    roster_audit_action(&self.sync_state, audience, &roster.change),
+                    entries::roster_audit_action(&self.sync_state, audience, &roster.change),
                     None,
                 )
             }
@@ -380,7 +379,7 @@ impl Audit {
             id,
             device,
             user,
-            user_name: name_of(&self.sync_state, user),
+            user_name: entries::name_of(&self.sync_state, user),
             audit_action,
             error,
         };

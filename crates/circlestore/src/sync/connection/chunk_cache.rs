@@ -12,7 +12,7 @@ use circlestore_protocol::{
     Audience, Chunk, ChunkGrant, ChunkPath, Hash, Identity, StoreId, message::ToRelay,
 };
 
-use crate::sync::receive::inbound::{InboundAction, InboundMessage, Verified};
+use crate::sync::inbound::messages::{InboundAction, InboundMessage, Verified};
 
 /// As many as a browser opens connections to one host.
 const AT_ONCE: usize = 6;

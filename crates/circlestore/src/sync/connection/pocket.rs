@@ -9,15 +9,16 @@ use std::time::Duration;
 
 use circlestore_protocol::message::ToDevice;
 
-use super::session::Session;
-use crate::{Device, Result, Rotation, SyncStatus, entropy::Random};
+use crate::{Device, Result, entropy::Random, sync::status::SyncStatus};
 
 /// How long a device that waits for another member's help stays in its session. This is long enough
 /// for a sync that is waiting to be told of the obstacle.
-const STUCK_MS: u64 = 2 * Rotation::HELP_PATIENCE.as_millis() as u64;
+const STUCK_MS: u64 = 2 * HELP_PATIENCE.as_millis() as u64;
 /// The bounds of the pause before a device with nothing to do connects again.
 const SHORTEST_PAUSE_MS: u64 = 2_000;
 const LONGEST_PAUSE_MS: u64 = 300_000;
+/// As [`crate::Rotation::HELP_PATIENCE`].
+pub(in crate::sync) const HELP_PATIENCE: Duration = Duration::from_secs(2);
 
 pub(in crate::sync) struct Pocket {
     phase: PocketPhase,
@@ -34,14 +35,20 @@ enum PocketPhase {
     /// It is off screen, and has asked where the log ends.
     CatchingUp,
     /// It has nothing to do, and will rest at this time if that is still so.
-    Done {
-        rest_at: u64,
-    },
-    Resting(Rest),
+    Done { rest_at: u64 },
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-struct Rest {
+/// What a device that is off screen is to do next.
+pub(in crate::sync) enum PocketEvent {
+    /// Ask where the log ends. As in a single sync, the device will soon be gone, so it must put off no duty to other
+    /// members, such as giving a key again or vouching for a checkpoint.
+    CatchUp,
+    /// End the session, and call [`Pocket::rest`].
+    Rest,
+}
+
+/// The state of a device that rests.
+pub(in crate::sync) struct Rest {
     catch_up_at: u64,
     /// The last outbox item that it had. One that is stuck must not wake it again and again.
     last_item: i64,
@@ -75,20 +82,8 @@ impl Pocket {
         self.is_on_screen
     }
 
-    pub fn is_resting(&self) -> bool {
-        matches!(self.phase, PocketPhase::Resting(_))
-    }
-
-    pub fn heartbeat_ms(&self) -> Option<u32> {
-        match self.phase {
-            PocketPhase::Resting(rest) => rest.heartbeat_ms,
-            PocketPhase::Awake | PocketPhase::CatchingUp | PocketPhase::Done { .. } => None,
-        }
-    }
-
     pub fn wake_at(&self) -> Option<u64> {
         match self.phase {
-            PocketPhase::Resting(rest) => Some(rest.catch_up_at),
             PocketPhase::Done { rest_at } => Some(rest_at),
             PocketPhase::Awake | PocketPhase::CatchingUp => None,
         }
@@ -97,19 +92,6 @@ impl Pocket {
     /// A new connection starts with a session.
     pub fn connected(&mut self) {
         self.phase = PocketPhase::Awake;
-    }
-
-    /// Takes a message that has come during a rest. Any other kind than these two was already on
-    /// its way when the session ended, and the next session is sent what it held.
-    pub fn hear(&mut self, message: &ToDevice) {
-        let PocketPhase::Resting(rest) = &mut self.phase else {
-            return;
-        };
-        match message {
-            ToDevice::Resting { heartbeat_ms } => rest.heartbeat_ms = Some(*heartbeat_ms),
-            ToDevice::AccessEnded => rest.has_lost_access = true,
-            _ => {}
-        }
     }
 
     pub fn set_on_screen(&mut self, is_on_screen: bool) {
@@ -127,44 +109,22 @@ impl Pocket {
         Duration::from_millis(longest / 2 + random.below(longest / 2))
     }
 
-    /// Ends the rest if there is a reason to. The caller then starts a session.
-    pub fn wake_if_due(
-        &mut self,
-        now_ms: u64,
-        is_awaited: bool,
-        device: &Device,
-    ) -> Result<Option<Waking>> {
-        let PocketPhase::Resting(rest) = self.phase else {
-            return Ok(None);
-        };
-        let mut waking = Waking::ToCatchUp;
-        let reason = if self.is_on_screen {
-            "it is on screen"
-        } else if rest.has_lost_access {
-            "the relay says that it has lost access to something"
-        } else if is_awaited {
-            "the app has asked for a sync"
-        } else if last_item(device)? > rest.last_item || has_file_work(device)? {
-            waking = Waking::ToSend;
-            "it has something to send"
-        } else if now_ms >= rest.catch_up_at {
-            "it is time to catch up"
-        } else {
-            return Ok(None);
-        };
-        tracing::debug!(reason, "the device ends its rest");
+    pub fn rest(&mut self, now_ms: u64, last_item: i64, random: &mut Random<'_>) -> Rest {
+        self.failures = 0;
         self.phase = PocketPhase::Awake;
-        Ok(Some(waking))
+        // Devices that came to rest together, as after an outage, should not catch up together.
+        let interval_ms = u64::try_from(self.catch_up_every.as_millis()).unwrap_or(u64::MAX);
+        let early_ms = random.below(interval_ms / 4 + 1);
+        Rest {
+            catch_up_at: now_ms.saturating_add((interval_ms - early_ms).min(u32::MAX.into())),
+            last_item,
+            heartbeat_ms: None,
+            has_lost_access: false,
+        }
     }
 
-    /// Moves a device that is off screen towards its rest. Once this is true, the caller ends the
-    /// session and calls [`Self::rest`].
-    pub fn is_time_to_rest(
-        &mut self,
-        now_ms: u64,
-        status: SyncStatus,
-        session: &mut Session,
-    ) -> bool {
+    /// Moves a device that is off screen towards its rest.
+    pub fn poll(&mut self, now_ms: u64, status: SyncStatus) -> Option<PocketEvent> {
         let patience_ms = match status {
             SyncStatus::Current => Some(0),
             SyncStatus::BadKey(..) | SyncStatus::BadCheckpoint(_) => Some(STUCK_MS),
@@ -175,13 +135,10 @@ impl Pocket {
             | SyncStatus::Revoked => None,
         };
         self.phase = match (self.phase, patience_ms) {
-            (resting @ PocketPhase::Resting(_), _) => resting,
             _ if self.is_on_screen => PocketPhase::Awake,
-            // As in a single sync, the device will soon be gone, so it must put off no duty to
-            // other members, such as giving a key again or vouching for a checkpoint.
             (PocketPhase::Awake, _) => {
-                session.confirm();
-                PocketPhase::CatchingUp
+                self.phase = PocketPhase::CatchingUp;
+                return Some(PocketEvent::CatchUp);
             }
             (PocketPhase::CatchingUp | PocketPhase::Done { .. }, None) => PocketPhase::CatchingUp,
             // The rest waits for another poll, so that the driver sees that the device is current.
@@ -191,22 +148,57 @@ impl Pocket {
             (PocketPhase::Done { rest_at }, Some(_)) if now_ms < rest_at => {
                 PocketPhase::Done { rest_at }
             }
-            (PocketPhase::Done { .. }, Some(_)) => return true,
+            (PocketPhase::Done { .. }, Some(_)) => return Some(PocketEvent::Rest),
         };
-        false
+        None
+    }
+}
+
+impl Rest {
+    pub fn heartbeat_ms(&self) -> Option<u32> {
+        self.heartbeat_ms
     }
 
-    pub fn rest(&mut self, now_ms: u64, last_item: i64, random: &mut Random<'_>) {
-        self.failures = 0;
-        // Devices that came to rest together, as after an outage, should not catch up together.
-        let interval_ms = u64::try_from(self.catch_up_every.as_millis()).unwrap_or(u64::MAX);
-        let early_ms = random.below(interval_ms / 4 + 1);
-        self.phase = PocketPhase::Resting(Rest {
-            catch_up_at: now_ms.saturating_add((interval_ms - early_ms).min(u32::MAX.into())),
-            last_item,
-            heartbeat_ms: None,
-            has_lost_access: false,
-        });
+    pub fn wake_at(&self) -> u64 {
+        self.catch_up_at
+    }
+
+    /// Takes a message. Any other kind than these two was already on its way when the session ended, and the next session
+    /// is sent what it held.
+    pub fn hear(&mut self, message: &ToDevice) {
+        match message {
+            ToDevice::Resting { heartbeat_ms } => self.heartbeat_ms = Some(*heartbeat_ms),
+            ToDevice::AccessEnded => self.has_lost_access = true,
+            _ => {}
+        }
+    }
+
+    /// Why it should end now, if it should.
+    pub fn waking(
+        &self,
+        now_ms: u64,
+        is_on_screen: bool,
+        is_awaited: bool,
+        device: &Device,
+    ) -> Result<Option<Waking>> {
+        let mut waking = Waking::ToCatchUp;
+        let reason = if is_on_screen {
+            "it is on screen"
+        } else if self.has_lost_access {
+            "the relay says that it has lost access to something"
+        } else if is_awaited {
+            "the app has asked for a sync"
+        } else if last_item(device)? > self.last_item || has_file_work(device)? {
+            waking = Waking::ToSend;
+            "it has something to send"
+        } else if now_ms >= self.catch_up_at {
+            "it is time to catch up"
+        } else {
+            return Ok(None);
+        };
+        tracing::debug!(reason, "the device ends its rest");
+
+        Ok(Some(waking))
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
             wants::{self, FetchFailure, Want},
         },
     },
-    sync::connection::outgoing::Outgoing,
+    sync::session::outgoing::Outgoing,
 };
 
 /// Enough to fill a fast link. The relay lets blocks and receipts pass them.

@@ -10,16 +10,13 @@ mod uploading;
 mod window;
 
 use circlestore_protocol::{
-    Audience, DeviceId, Entry, Position, Submission, UploadedWrite, WriteKind,
+    Audience, Entry, Submission, UploadedWrite, WriteKind,
     file::{ANNOUNCED_CLAIMS, Claim, FileReply, FileRequest},
     message::{Refusal, ToRelay},
 };
 
 use self::{backoff::Backoff, checking::Checking, fetching::Fetching, uploading::Uploading};
-use super::{
-    body::PartBody, connection::outgoing::Outgoing, receive::batch::ReceiveBatch,
-    sync_state::SyncState,
-};
+use super::{session::outgoing::Outgoing, state::SyncState};
 use crate::{
     Device, Error, Result,
     storage::{
@@ -73,54 +70,9 @@ impl FileContext<'_> {
 }
 
 /// Follows the news that the relay has gone back to a backup.
-pub(in crate::sync) fn note_restore(device: &Device) -> Result<()> {
+pub(super) fn note_restore(device: &Device) -> Result<()> {
     (device.lock()).write(Durability::Durable, |database| {
         restores::doubt_all(database)
-    })
-}
-
-/// Follows the roster changes of a transaction. It comes before their purges, which must know of a restore.
-pub(in crate::sync) fn follow_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    if !batch.unsaved.members.is_empty() {
-        checks::try_unshared_again(batch.database)?;
-    }
-    if !batch.unsaved.has_resumes && batch.unsaved.purged.is_empty() {
-        return Ok(());
-    }
-    for resumed in restores::note_resumes(
-        batch.database,
-        &batch.sync_state.rosters,
-        batch.identity.id(),
-    )? {
-        batch.take_writes_off()?;
-        file_store::reclaims::begin(batch.database, resumed)?;
-    }
-    Ok(())
-}
-
-/// Notes who has written the references in a write that has just been folded.
-pub(in crate::sync) fn note_write(
-    batch: &ReceiveBatch<'_>,
-    (author, position): (DeviceId, Position),
-    parts: &[(Audience, PartBody)],
-    verdicts: &circlestore_rows::Verdicts,
-) -> Result<()> {
-    // A load may change only the synced rows of its copy.
-    if batch.database.rows().is_staging_copy() {
-        return Ok(());
-    }
-    let writer = || {
-        Some((
-            batch.sync_state.rosters.store().principal(author)?.user,
-            position,
-        ))
-    };
-    parts.iter().try_for_each(|(audience, body)| match body {
-        PartBody::Changes(part) => {
-            let has_lost = matches!(verdicts.get(*audience), Some(Err(_)));
-            file_store::reclaims::note_writer(batch.database, (*audience, part), has_lost, writer)
-        }
-        _ => Ok(()),
     })
 }
 
@@ -166,7 +118,7 @@ fn announcement(database: &Database, message: &ToRelay) -> Result<Option<ToRelay
 }
 
 /// The claims that a write's announcement has no room for. A write with so many goes in pieces, and they go with it.
-pub(in crate::sync) fn claims_to_upload(device: &Device, submission: &Submission) -> Vec<Claim> {
+pub(super) fn claims_to_upload(device: &Device, submission: &Submission) -> Vec<Claim> {
     if submission.entry.write().is_none() || !UploadedWrite::is_due_for(submission) {
         return Vec::new();
     }

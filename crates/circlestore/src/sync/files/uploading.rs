@@ -16,7 +16,7 @@ use crate::{
         Database,
         file_store::{self, Slot, checks},
     },
-    sync::connection::outgoing::Outgoing,
+    sync::session::outgoing::Outgoing,
 };
 
 struct Upload {

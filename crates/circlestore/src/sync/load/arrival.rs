@@ -3,24 +3,24 @@
 
 use circlestore_protocol::{Audience, CircleId, Position};
 
-use super::{
-    retry_state, transfer,
-    work::{Outcome, transfer_of},
-};
+use super::work::Outcome;
 use crate::{
     AudienceState, Error, Event, Result,
     storage::{Sql, staging, traces},
     sync::{
-        connection::phase::EndReason,
-        copies::hidden_circles,
-        publish::{unvouched, witness},
-        receive::{batch::ReceiveBatch, circles, verdicts},
-        recovery,
-        sync_state::CircleState,
+        audiences::{circles, transfers, unvouched},
+        batch::Batch,
+        losses::carrying,
+        outcomes::{kept_tallies, verdicts},
+        revocation::ending,
+        session::phase::EndReason,
+        signal::Signal,
+        state::circle::CircleState,
+        writes::witness,
     },
 };
 
-pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<()> {
+pub(super) fn arrive(batch: &mut Batch<'_>, outcome: Outcome) -> Result<()> {
     staging::forget_failed_staging_copies(batch.database.connection())?;
     if outcome.has_scrubbed {
         traces::note_scrub_in_staging_copy(batch.database)?;
@@ -44,7 +44,7 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
     for circle in outcome.too_old {
         circles::reload(batch, circle, None)?;
         // Its numbers have gone with its rows.
-        hidden_circles::forget_tally(batch, circle)?;
+        kept_tallies::forget_tally(batch, circle)?;
     }
     for &circle in &outcome.purged {
         circles::purge(batch, circle)?;
@@ -67,11 +67,11 @@ pub(super) fn arrive(batch: &mut ReceiveBatch<'_>, outcome: Outcome) -> Result<(
     } else if outcome.purged.is_empty() {
         Ok(())
     } else {
-        circles::settle_circles(batch)
+        ending::settle_access(batch)
     }
 }
 
-fn hold_as_loaded(batch: &mut ReceiveBatch<'_>, circle: CircleId, loaded: CircleState) {
+fn hold_as_loaded(batch: &mut Batch<'_>, circle: CircleId, loaded: CircleState) {
     if let Some((checkpoint_state, chain)) = batch.checkpoint_state(circle.into()) {
         // These two come from the relay and the outbox, and may have moved during the load.
         let (trimmed, own) = (checkpoint_state.trimmed, checkpoint_state.own);
@@ -83,21 +83,21 @@ fn hold_as_loaded(batch: &mut ReceiveBatch<'_>, circle: CircleId, loaded: Circle
 }
 
 /// Puts a circle in view that has been folded as far as `cursor`, the data cursor.
-fn show(batch: &mut ReceiveBatch<'_>, circle: CircleId, cursor: Position) -> Result<()> {
+fn show(batch: &mut Batch<'_>, circle: CircleId, cursor: Position) -> Result<()> {
     let audience = circle.into();
     batch.sync_state.loading.remove(&circle);
-    hidden_circles::forget_tally(batch, circle)?;
+    kept_tallies::forget_tally(batch, circle)?;
     batch.sync_state.retry_states.remove(&audience);
     batch
         .sync_state
         .held
         .entry(circle)
         .and_modify(|held| held.load = None);
-    recovery::note_loaded(batch, audience)?;
-    transfer::take_transfer(batch, audience)?;
+    carrying::note_loaded(batch, audience)?;
+    transfers::take_transfer(batch, audience)?;
     batch.database.rows_mut().track(audience, cursor)?;
-    batch.session.publisher.consider([audience]);
-    batch.session.vouching.review([audience]);
+    batch.signals.push(Signal::CheckpointMayBeDue(audience));
+    batch.signals.push(Signal::VouchMayBeDue(audience));
     verdicts::learn_verdicts_in(batch, circle, cursor)?;
     batch.events.push(Event::Circle {
         id: circle,
@@ -107,8 +107,8 @@ fn show(batch: &mut ReceiveBatch<'_>, circle: CircleId, cursor: Position) -> Res
 }
 
 /// The rows of the store and of the circles in view are at the end of the store's load plan.
-fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let transfer = transfer_of(batch.sync_state, Audience::Store)?;
+fn move_store(batch: &mut Batch<'_>) -> Result<()> {
+    let transfer = batch.sync_state.transfer_of(Audience::Store)?;
     let (progress, target) = (batch.database.progress_mut(), transfer.through);
     transfer.hand_on(&mut progress.checkpoint_state, &mut progress.chain);
     batch.events.push(Event::Loaded {
@@ -122,28 +122,14 @@ fn move_store(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     (batch.sync_state.retry_states).retain(|audience, state| {
         (audience.circle()).is_some_and(|it| loading.contains(&it) || state.needs_full_checkpoint())
     });
-    transfer::take_transfer(batch, Audience::Store)?;
+    transfers::take_transfer(batch, Audience::Store)?;
     unvouched::finish_load(batch.database)?;
 
     verdicts::learn_loaded_verdicts(batch, target.position)?;
     batch.report_progress(Audience::Store, target.position);
     batch.session.end(EndReason::StoreLoaded);
     batch.session.note_loaded();
-    circles::settle_circles(batch)?;
+    ending::settle_access(batch)?;
     // A device that always loads reads no full checkpoint's manifest in the log.
     witness::prune_reference_history(batch)
-}
-
-/// The rows were not what the digest said. Delta checkpoints are given up before the full
-/// checkpoint that they were laid on, and only a full checkpoint alone is known to be false:
-/// with several, or on top of this device's own rows, any could be.
-pub(super) fn blame_load_plan(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
-    let transfer = transfer_of(batch.sync_state, audience)?;
-    let manifests = transfer.manifests();
-    match (transfer.starts_with_full_checkpoint, &manifests[..]) {
-        (true, [_]) => retry_state::give_up_transfer(batch, audience, &manifests, true),
-        (true, [_, deltas @ ..]) | (_, deltas) => {
-            retry_state::give_up_transfer(batch, audience, deltas, true)
-        }
-    }
 }

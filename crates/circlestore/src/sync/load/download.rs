@@ -8,11 +8,17 @@ use circlestore_protocol::{
     message::ToRelay,
 };
 
-use super::{retry_state, shortcuts, transfer::Transfer};
+use super::routes;
 use crate::{
     Result,
-    storage::{Database, Sql},
-    sync::{connection::outgoing::Outgoing, receive::batch::ReceiveBatch, sync_state::SyncState},
+    sync::{
+        batch::Batch,
+        session::outgoing::Outgoing,
+        state::{
+            SyncState,
+            transfer::{self, Transfer},
+        },
+    },
 };
 
 /// Enough to fill a fast link, and few enough that live blocks do not wait long behind them on a
@@ -116,11 +122,12 @@ impl Downloads {
 }
 
 pub(in crate::sync) fn read_chunk(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
+    downloads: &mut Downloads,
     hash: Hash,
     sealed: Option<&[u8]>,
 ) -> Result<()> {
-    let Some((audience, _)) = batch.session.downloads.asked.remove(&hash) else {
+    let Some((audience, _)) = downloads.asked.remove(&hash) else {
         return Ok(());
     };
     let may_download = batch.sync_state.may_download(audience);
@@ -150,29 +157,14 @@ pub(in crate::sync) fn read_chunk(
     };
     let Some(plain) = sealed.and_then(open) else {
         // A relay rightly keeps a shortcut's chunks from a member who has just been removed.
-        if sealed.is_none() && shortcuts::of(batch.sync_state, audience).is_some() {
-            return retry_state::seek_another_route(batch, audience, &[manifest]);
+        if sealed.is_none() && batch.sync_state.shortcut_of(audience).is_some() {
+            return routes::seek_another_route(batch, audience, &[manifest]);
         }
-        return retry_state::give_up_transfer(batch, audience, &[manifest], sealed.is_some());
+        return routes::give_up_transfer(batch, audience, &[manifest], sealed.is_some());
     };
-    keep_chunk(batch.database, (audience, transfer), hash, &plain)?;
+    transfer::keep_chunk(batch.database, (audience, transfer), hash, &plain)?;
     batch.events.push(batch.sync_state.progress(audience));
     batch.unsaved.transfers.insert(audience);
-    Ok(())
-}
-
-/// Keeps one of a transfer's chunks, opened.
-pub(in crate::sync) fn keep_chunk(
-    database: &Database,
-    (audience, transfer): (Audience, &mut Transfer),
-    hash: Hash,
-    plain: &[u8],
-) -> Result<()> {
-    database.run(
-        "INSERT OR REPLACE INTO circlestore__chunks VALUES (?, ?, ?)",
-        (audience.to_string(), hash.0, plain),
-    )?;
-    transfer.downloaded.insert(hash);
     Ok(())
 }
 

@@ -12,10 +12,8 @@ use crate::{
     Result,
     storage::Sql,
     sync::{
-        Syncer,
-        connection::phase::EndReason,
-        receive::{batch::ReceiveBatch, circles},
-        sync_state::SyncState,
+        audiences::circles, batch::Batch, replica::Replica, session::phase::EndReason,
+        signal::Signal, state::SyncState,
     },
 };
 
@@ -26,7 +24,65 @@ const MOST_WAITS: u8 = 16;
 const LONGEST_STANDSTILL_MS: u64 = 300_000;
 
 /// The store's cursor, and how far the circles that it waits for have been fetched.
-pub(in crate::sync) type Standstill = (Position, Vec<Position>);
+type Standstill = (Position, Vec<Position>);
+
+/// The circles that the store waits for, in one session.
+#[derive(Default)]
+pub(in crate::sync) struct LastVerdicts {
+    circles: BTreeSet<CircleId>,
+    /// Where the wait stands, and when it ends unless it gets further.
+    standstill: Option<(Standstill, u64)>,
+}
+
+impl LastVerdicts {
+    pub fn wait_for(&mut self, circles: BTreeSet<CircleId>) {
+        self.circles.extend(circles);
+    }
+
+    pub fn waits_for(&self, circle: CircleId) -> bool {
+        self.circles.contains(&circle)
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.circles.is_empty()
+    }
+
+    /// Asks for the writes of the circles that the store waits for, or ends the wait.
+    pub fn poll(&mut self, replica: &mut Replica, now_ms: u64) -> Result<()> {
+        let (session, sync_state) = (&mut replica.session, &replica.sync_state);
+        if self.circles.is_empty() || sync_state.staged.is_some() {
+            return Ok(());
+        }
+        let through = (replica.device.lock()).read(|it| Ok(it.progress().data.position))?;
+        (self.circles).retain(|circle| can_load(sync_state, *circle));
+        if self.circles.is_empty() {
+            session.end(EndReason::BlockHeldBack);
+            return Ok(());
+        }
+        let at = standstill(sync_state, &self.circles, through);
+        let earlier = self.standstill.take().filter(|it| it.0 == at);
+        let ends_at = earlier.map_or(now_ms + LONGEST_STANDSTILL_MS, |it| it.1);
+        if now_ms >= ends_at {
+            tracing::warn!("the store waits no longer for a circle's last verdicts");
+            session.end(EndReason::BlockHeldBack);
+            return replica.transact(|batch| batch.database.put(WAITS, &(at, MOST_WAITS)));
+        }
+        self.standstill = Some((at, ends_at));
+        session.wake_by(ends_at);
+        for &circle in &self.circles {
+            if let Some(after) = sync_state.load_of(circle).map(|load| load.through)
+                && session.fetching.insert(circle)
+            {
+                session.outgoing.push(ToRelay::FetchBetween {
+                    circle,
+                    after,
+                    through,
+                });
+            }
+        }
+        Ok(())
+    }
+}
 
 fn standstill(
     sync_state: &SyncState,
@@ -37,8 +93,8 @@ fn standstill(
     (cursor, loads.map(|it| it.through).collect())
 }
 
-/// Returns whether the store must wait before it moves to `target`. If so, the session passes over its blocks.
-pub(in crate::sync) fn hold_store(batch: &mut ReceiveBatch<'_>, target: Position) -> Result<bool> {
+/// Returns whether the store must wait before it moves to `target`.
+pub(in crate::sync) fn hold_store(batch: &mut Batch<'_>, target: Position) -> Result<bool> {
     let (me, cursor) = (batch.identity.id(), batch.database.progress().data.position);
     let (sync_state, database) = (&*batch.sync_state, &*batch.database);
     // A revoked device is answered no more.
@@ -49,7 +105,7 @@ pub(in crate::sync) fn hold_store(batch: &mut ReceiveBatch<'_>, target: Position
     }
     let mut left = Vec::new();
     for &circle in &sync_state.loading {
-        let holds = |position| circles::holds_at(sync_state, &batch.identity, circle, position);
+        let holds = |position| sync_state.holds_at(&batch.identity, circle, position);
         if holds(cursor)
             && !holds(target)
             && (database.outbox().awaits_verdict_in(circle)
@@ -73,56 +129,20 @@ pub(in crate::sync) fn hold_store(batch: &mut ReceiveBatch<'_>, target: Position
         if !batch.session.fetching.is_disjoint(&loadable) {
             batch.session.end(EndReason::BlockHeldBack);
         }
-        batch.session.last_verdicts.extend(loadable);
-        batch.session.pass_over_blocks();
+        batch.signals.push(Signal::LastVerdictsAwaited(loadable));
+        return Ok(true);
     }
-    Ok(!batch.session.last_verdicts.is_empty())
+    Ok(false)
 }
 
 /// Returns false if too many sessions have begun to wait at this very point, and have got no further.
-fn count_wait(batch: &ReceiveBatch<'_>, at: Standstill) -> Result<bool> {
+fn count_wait(batch: &Batch<'_>, at: Standstill) -> Result<bool> {
     let earlier: Option<(Standstill, u8)> = batch.database.get(WAITS)?;
     let waits = earlier.filter(|it| it.0 == at).map_or(0, |it| it.1);
     if waits < MOST_WAITS {
         batch.database.put(WAITS, &(at, waits + 1))?;
     }
     Ok(waits < MOST_WAITS)
-}
-
-/// Asks for the writes of the circles that the store waits for, or ends the wait.
-pub(in crate::sync) fn poll(syncer: &mut Syncer, now_ms: u64) -> Result<()> {
-    let (session, sync_state) = (&mut syncer.session, &syncer.sync_state);
-    if session.last_verdicts.is_empty() || sync_state.staged.is_some() {
-        return Ok(());
-    }
-    let through = (syncer.device.lock()).read(|it| Ok(it.progress().data.position))?;
-    (session.last_verdicts).retain(|circle| can_load(sync_state, *circle));
-    if session.last_verdicts.is_empty() {
-        session.end(EndReason::BlockHeldBack);
-        return Ok(());
-    }
-    let at = standstill(sync_state, &session.last_verdicts, through);
-    let earlier = session.standstill.take().filter(|it| it.0 == at);
-    let ends_at = earlier.map_or(now_ms + LONGEST_STANDSTILL_MS, |it| it.1);
-    if now_ms >= ends_at {
-        tracing::warn!("the store waits no longer for a circle's last verdicts");
-        session.end(EndReason::BlockHeldBack);
-        return syncer.transact(|batch| batch.database.put(WAITS, &(at, MOST_WAITS)));
-    }
-    session.standstill = Some((at, ends_at));
-    session.wake_by(ends_at);
-    for &circle in &session.last_verdicts {
-        if let Some(after) = sync_state.load_of(circle).map(|load| load.through)
-            && session.fetching.insert(circle)
-        {
-            session.outgoing.push(ToRelay::FetchBetween {
-                circle,
-                after,
-                through,
-            });
-        }
-    }
-    Ok(())
 }
 
 fn has_its_chunks(sync_state: &SyncState, circle: CircleId) -> bool {

@@ -8,32 +8,31 @@
 //!
 //! | module | what it knows |
 //! | --- | --- |
-//! | `offer` | checking the load plan that a relay offers |
-//! | `first_trim_points` | what a device that loads a circle again can hold a relay to |
-//! | `transfer`, `download` | the record of a load plan, and fetching its chunks |
-//! | `shortcuts` | the checkpoints by which circles in view follow the store |
-//! | `tails` | fetching circles' tails |
-//! | `work`, `arrival` | the steps of a load, and its last, which are the same wherever they run |
+//! | `loader` | when a load runs, and the states that a staging copy goes through |
 //! | `size` | the rule |
-//! | `loader` | the states that a staging copy goes through |
-//! | `continuation` | going on afterwards without a new connection |
-//! | `rereading` | reading the store again from its start, behind the rows in view |
+//! | `staging_copy` | running a load in short steps |
+//! | `work`, `arrival` | the steps of a load, and its last, which are the same wherever they run |
+//! | `offer` | checking the load plan that a relay offers |
+//! | `download`, `tails` | fetching its chunks, and circles' tails |
+//! | `shortcuts` | the checkpoints by which circles in view follow the store |
+//! | `purges` | purging a large circle |
 //! | `last_verdicts` | finishing the load of a circle that the user has been removed from |
-//! | `retry_state` | what to do when a load plan fails |
-//! | `progress` | what the app is told meanwhile |
+//! | `reloading`, `replacing` | reading the store again from its start, behind the rows in view |
+//! | `failures`, `routes`, `strays` | what to do when a load or its plan fails |
 
 mod arrival;
-pub(super) mod continuation;
 pub(super) mod download;
-pub(super) mod first_trim_points;
+mod failures;
 pub(super) mod last_verdicts;
 pub(super) mod loader;
 pub(super) mod offer;
-pub(super) mod progress;
-pub(super) mod rereading;
-pub(super) mod retry_state;
+pub(super) mod purges;
+pub(super) mod reloading;
+pub(super) mod replacing;
+mod routes;
 pub(super) mod shortcuts;
 pub(super) mod size;
+mod staging_copy;
+pub(super) mod strays;
 pub(super) mod tails;
-pub(super) mod transfer;
-pub(super) mod work;
+mod work;

@@ -2,20 +2,24 @@
 
 use circlestore_protocol::{Audience, Epoch, Identity, Offer, Position};
 
-use super::{
-    first_trim_points, last_verdicts, rereading, retry_state,
-    tails::{self, Gaps},
-    transfer::{self, ManifestRun, Transfer},
-};
+use super::{last_verdicts, routes};
 use crate::{
     Result, Tampering,
     storage::{Database, SealedManifest},
     sync::{
-        connection::phase::EndReason,
-        publish::{unvouched, witness},
-        receive::{batch::ReceiveBatch, circles, inbound::Verified, on_hold},
-        recovery,
-        sync_state::{CircleLoad, SyncState},
+        audiences::{circles, first_trim_points, missing_keys, rereading, transfers, unvouched},
+        batch::Batch,
+        inbound::messages::Verified,
+        losses::lists,
+        receive::on_hold,
+        session::phase::EndReason,
+        state::{
+            SyncState,
+            circle::CircleLoad,
+            gaps::Gaps,
+            transfer::{ManifestRun, Transfer},
+        },
+        writes::witness,
     },
 };
 
@@ -43,7 +47,7 @@ enum Grounds {
 
 /// `entries` are the offer's cover, and then its vouch if it has one.
 pub(in crate::sync) fn read_offer(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     offer: &Offer,
     entries: &[Verified],
 ) -> Result<()> {
@@ -74,7 +78,7 @@ pub(in crate::sync) fn read_offer(
         .into_iter()
         .for_each(|(checkpoint_state, _)| checkpoint_state.trimmed = offer.trimmed);
     if let Some(position) = offer.ask_again_at.filter(|_| load_plan.is_empty()) {
-        retry_state::ask_again_at(batch, audience, position);
+        routes::ask_again_at(batch, audience, position);
         return Ok(());
     }
     if let Some(last) = load_plan.last() {
@@ -82,10 +86,10 @@ pub(in crate::sync) fn read_offer(
         let retry_state = batch.sync_state.retry_states.get(&audience);
         match check_vouched(batch, offer, last, vouch, start)? {
             Grounds::LastResort if !retry_state.is_some_and(|it| it.takes_last_resort()) => {
-                retry_state::wait_for_a_route(batch, audience);
+                routes::wait_for_a_route(batch, audience);
                 return Ok(());
             }
-            Grounds::Refuted => return retry_state::seek_another_route(batch, audience, &[last.0]),
+            Grounds::Refuted => return routes::seek_another_route(batch, audience, &[last.0]),
             Grounds::Confirmed | Grounds::LastResort => {}
         }
     }
@@ -97,7 +101,7 @@ pub(in crate::sync) fn read_offer(
             .map(|it| it.resume);
         let is_cut = resume.is_some_and(|it| it.source.is_some() && it.cut == offer.trimmed);
         (batch.sync_state.retry_states.entry(audience).or_default()).note_empty_offer(is_cut);
-        retry_state::wait_for_a_route(batch, audience);
+        routes::wait_for_a_route(batch, audience);
         return Ok(());
     }
     batch
@@ -109,7 +113,7 @@ pub(in crate::sync) fn read_offer(
     if let (Audience::Store, Some((_, first))) = (audience, load_plan.first()) {
         let manifest = first.write().and_then(|it| it.manifest());
         let horizon = manifest.map(|it| it.reference_history_after);
-        recovery::list_circles_before(batch, horizon.unwrap_or_default())?;
+        lists::list_circles_before(batch, horizon.unwrap_or_default())?;
     }
     match check_load_plan(
         batch.database,
@@ -130,17 +134,15 @@ pub(in crate::sync) fn read_offer(
             begin_transfer(batch, offer, transfer)
         }
         Err(Unusable::Garbage(manifest)) => {
-            retry_state::give_up_transfer(batch, audience, &[manifest], true)
+            routes::give_up_transfer(batch, audience, &[manifest], true)
         }
-        Err(Unusable::Voided(manifest)) => {
-            retry_state::seek_another_route(batch, audience, &[manifest])
-        }
+        Err(Unusable::Voided(manifest)) => routes::seek_another_route(batch, audience, &[manifest]),
         Err(Unusable::NeedsFirstKey) => {
-            retry_state::await_key(batch, audience, Epoch(0));
+            missing_keys::await_key(batch, audience, Epoch(0));
             Ok(())
         }
         Err(Unusable::NeedsKey(manifest, epoch)) if offer.trimmed > start => {
-            retry_state::seek_route_without_key(batch, audience, manifest, epoch)
+            routes::seek_route_without_key(batch, audience, manifest, epoch)
         }
         // It has learnt of its hold only since it asked for this offer. It now asks for a replay.
         Err(Unusable::NeedsKey(..))
@@ -153,7 +155,7 @@ pub(in crate::sync) fn read_offer(
         // A replay would meet the manifest too, and while one is possible a reset can give the
         // key up.
         Err(Unusable::NeedsKey(_, epoch)) => {
-            retry_state::await_key(batch, audience, epoch);
+            missing_keys::await_key(batch, audience, epoch);
             Ok(())
         }
     }
@@ -170,7 +172,7 @@ fn split_off_vouch(entries: &[Verified]) -> (&[Verified], Option<&Verified>) {
 
 /// The transfer that takes a circle in view on from `start`, if the offer is of use.
 pub(super) fn check_shortcut(
-    batch: &ReceiveBatch<'_>,
+    batch: &Batch<'_>,
     offer: &Offer,
     entries: &[Verified],
     start: Position,
@@ -196,11 +198,7 @@ pub(super) fn check_shortcut(
 }
 
 /// A circle that has no checkpoint to start from has no transfer either.
-fn begin_transfer(
-    batch: &mut ReceiveBatch<'_>,
-    offer: &Offer,
-    transfer: Option<Transfer>,
-) -> Result<()> {
+fn begin_transfer(batch: &mut Batch<'_>, offer: &Offer, transfer: Option<Transfer>) -> Result<()> {
     let start = transfer.as_ref().map(|transfer| transfer.through.position);
     if offer.audience == Audience::Store && transfer.is_some() {
         // A founder gets here if she has not read her own manifest, or is a backup from before it.
@@ -209,7 +207,7 @@ fn begin_transfer(
     match offer.audience {
         Audience::Circle(circle) => {
             // The offer takes the place of any writes that were fetched without one.
-            transfer::take_transfer(batch, offer.audience)?;
+            transfers::take_transfer(batch, offer.audience)?;
             circles::edit_load(batch, circle, |load| {
                 *load = CircleLoad {
                     is_surveyed: true,
@@ -240,7 +238,7 @@ fn begin_transfer(
 /// Checks that the state which a load plan leads to is not one user's word, wherever there
 /// could be another's.
 fn check_vouched(
-    batch: &ReceiveBatch<'_>,
+    batch: &Batch<'_>,
     offer: &Offer,
     (position, entry): &Verified,
     vouch: Option<&Verified>,
@@ -376,7 +374,7 @@ fn check_load_plan(
         rows,
         starts_with_full_checkpoint,
         gaps: match audience {
-            Audience::Store => tails::gaps(database, sync_state, identity, reached),
+            Audience::Store => transfers::gaps(database, sync_state, identity, reached),
             Audience::Circle(_) => Gaps::default(),
         },
         downloaded: Default::default(),

@@ -13,18 +13,11 @@ use circlestore_protocol::{
     Audience, CircleGap, CircleId, Offer, Position, limits, message::ToRelay,
 };
 
-use super::{
-    loader, offer, tails,
-    transfer::{self, Transfer},
-};
+use super::offer;
 use crate::{
     Result,
     storage::{Database, missing_authors},
-    sync::{
-        Syncer,
-        receive::{batch::ReceiveBatch, inbound::Verified},
-        sync_state::SyncState,
-    },
+    sync::{batch::Batch, inbound::messages::Verified, replica::Replica, state::SyncState},
 };
 
 /// How far a session is with asking for shortcuts.
@@ -37,15 +30,15 @@ pub(in crate::sync) enum Survey {
 }
 
 /// Asks for shortcuts, once the session has a load of the store.
-pub(in crate::sync) fn survey(syncer: &mut Syncer) -> Result<()> {
-    let (session, sync_state) = (&mut syncer.session, &syncer.sync_state);
-    let is_due = session.shortcuts == Survey::Unasked && session.passes_over_for_a_load();
+pub(in crate::sync) fn survey(replica: &mut Replica, survey: &mut Survey) -> Result<()> {
+    let (session, sync_state) = (&mut replica.session, &replica.sync_state);
+    let is_due = *survey == Survey::Unasked;
     let Some(store) = (sync_state.transfers.get(&Audience::Store)).filter(|_| is_due) else {
         return Ok(());
     };
-    let gaps = syncer.device.lock().read(|database| {
+    let gaps = replica.device.lock().read(|database| {
         let mut gaps = Vec::new();
-        for (&circle, held) in sync_state.held.iter().filter(|_| syncer.rules.load) {
+        for (&circle, held) in sync_state.held.iter().filter(|_| replica.rules.load) {
             let length = held.chain.head().length;
             let after = start_of_open_gap(database, sync_state, circle)?;
             gaps.extend(after.map(|after| CircleGap {
@@ -60,11 +53,11 @@ pub(in crate::sync) fn survey(syncer: &mut Syncer) -> Result<()> {
         Ok(gaps)
     })?;
     if gaps.is_empty() {
-        session.shortcuts = Survey::Over;
+        *survey = Survey::Over;
     } else {
         let through = store.through.position;
         session.outgoing.push(ToRelay::SurveyGaps { gaps, through });
-        session.shortcuts = Survey::Asked;
+        *survey = Survey::Asked;
     }
     Ok(())
 }
@@ -100,15 +93,16 @@ fn needs_each_write(database: &Database, circle: CircleId) -> Result<bool> {
 
 /// Takes in one answer to the survey. `None` is the last.
 pub(in crate::sync) fn read(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
+    survey: &mut Survey,
     offer: Option<&Offer>,
     entries: &[Verified],
 ) -> Result<()> {
-    if batch.session.shortcuts != Survey::Asked {
+    if *survey != Survey::Asked {
         return Ok(());
     }
     let Some((circle, offer)) = offer.and_then(|it| Some((it.audience.circle()?, it))) else {
-        batch.session.shortcuts = Survey::Over;
+        *survey = Survey::Over;
         return Ok(());
     };
     if let Some(start) = start_of_open_gap(batch.database, batch.sync_state, circle)?
@@ -118,35 +112,6 @@ pub(in crate::sync) fn read(
     {
         batch.sync_state.transfers.insert(offer.audience, shortcut);
         (batch.unsaved.transfers).extend([Audience::Store, offer.audience]);
-    }
-    Ok(())
-}
-
-/// The shortcuts that the store's load has. Any other load plan of a circle starts from nothing.
-pub(in crate::sync) fn all(sync_state: &SyncState) -> impl Iterator<Item = (CircleId, &Transfer)> {
-    let transfers = sync_state.transfers.iter();
-    let onward = transfers.filter(|(_, it)| !it.is_from_nothing());
-    onward.filter_map(|(audience, it)| Some((audience.circle()?, it)))
-}
-
-/// The same, for one audience.
-pub(in crate::sync) fn of(sync_state: &SyncState, audience: Audience) -> Option<&Transfer> {
-    let transfer = sync_state.transfers.get(&audience);
-    transfer.filter(|it| audience != Audience::Store && !it.is_from_nothing())
-}
-
-/// Has a circle whose shortcut has failed replay its gap.
-pub(super) fn fall_back(batch: &mut ReceiveBatch<'_>, circle: CircleId) -> Result<()> {
-    tracing::info!(%circle, "a circle's checkpoints have failed, so its writes are replayed");
-    loader::abandon_staging(batch)?;
-    transfer::take_transfer(batch, circle.into())?;
-    tails::reopen_gap(batch, circle)
-}
-
-/// Follows the end of the store's load, whether that has arrived or has been dropped.
-pub(super) fn drop_all(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    for circle in Vec::from_iter(all(batch.sync_state).map(|(circle, _)| circle)) {
-        transfer::take_transfer(batch, circle.into())?;
     }
     Ok(())
 }

@@ -12,16 +12,11 @@ use crate::{
     storage::{Database, Sql, staging},
 };
 
-/// Writing or deleting this many rows in the order of their keys costs about as much as changing
-/// one row somewhere in a large table.
-pub(super) const ROWS_IN_ORDER_FOR_A_CHANGE: u64 = 3;
-
 /// A row that is changed in place dirties about three pages, each of which is written twice. So a
 /// load that changes one row for every ten pages writes about 60% of what a copy does.
 const PAGES_FOR_A_ROW: u64 = 10;
 /// Off screen nobody is waiting, so a copy must cost well under what the load itself writes.
 const PAGES_FOR_A_ROW_OFF_SCREEN: u64 = 2;
-
 /// A short load takes well under a second.
 const BRIEF_LOADS_IN_A_SHORT_ONE: u64 = 16;
 /// After so many staging copies have been damaged or have filled the disk, the next load runs in

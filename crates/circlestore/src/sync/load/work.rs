@@ -15,7 +15,7 @@ use circlestore_rows::{Import, ImportStep, Loss};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::{progress::Applied, shortcuts, transfer::Transfer};
+use super::size::SizeRule;
 use crate::{
     Device, Error, Event, Result, Tampering,
     storage::{
@@ -24,11 +24,17 @@ use crate::{
         traces,
     },
     sync::{
+        batch::Batch,
         body::PartBody,
-        copies,
-        publish::witness,
-        receive::{batch::ReceiveBatch, circles, writes},
-        sync_state::{CircleState, SyncState},
+        outcomes::own_ids,
+        receive::unusual,
+        signal::Signal,
+        state::{
+            SyncState,
+            circle::CircleState,
+            transfer::{Applied, Transfer},
+        },
+        writes::{circumstances::Circumstances, folding, witness},
     },
 };
 
@@ -56,8 +62,8 @@ pub(super) enum Step {
 
 /// A load, and how far it has come. Saved with each commit of a staging copy, it resumes there.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Load {
-    /// The audiences whose downloads it uses up.
+pub(in crate::sync) struct Load {
+    /// The audiences whose downloads it uses up. They come first, since [`SyncState`] reads only those.
     audiences: BTreeSet<Audience>,
     has_begun: bool,
     store: Option<Import>,
@@ -139,7 +145,7 @@ impl Load {
                 load.add(circle, held, CirclePhase::Behind(reached));
             }
         }
-        let shortcuts = shortcuts::all(sync_state);
+        let shortcuts = sync_state.shortcuts();
         (load.audiences).extend(shortcuts.map(|(circle, _)| Audience::from(circle)));
         load
     }
@@ -203,16 +209,21 @@ impl Load {
 
     /// Does a bounded piece of the work. After an error, roll back and use this value only to ask
     /// what it was importing.
-    pub fn step(&mut self, batch: &mut ReceiveBatch<'_>, place: Place<'_>) -> Result<Step> {
+    pub fn step(
+        &mut self,
+        batch: &mut Batch<'_>,
+        place: Place<'_>,
+        size_rule: SizeRule,
+    ) -> Result<Step> {
         if !std::mem::replace(&mut self.has_begun, true) {
             self.begin(batch, place)?;
         }
         // A staging copy that has been opened again would take its queue's writes to be on.
         rebase::note_writes_are_off(batch.database);
         let step = if self.store.is_some() {
-            self.step_store(batch, place)?
+            self.step_store(batch, place, size_rule)?
         } else if !self.circles.is_empty() {
-            self.step_circle(batch, place)?
+            self.step_circle(batch, place, size_rule)?
         } else if let Some(circle) = self.to_purge.pop() {
             self.purge(batch, circle, place)?;
             Step::More
@@ -258,7 +269,7 @@ impl Load {
         });
     }
 
-    fn begin(&self, batch: &mut ReceiveBatch<'_>, place: Place<'_>) -> Result<()> {
+    fn begin(&self, batch: &mut Batch<'_>, place: Place<'_>) -> Result<()> {
         // A staging copy puts them back only at the switch.
         batch.take_writes_off()?;
         if let Place::StagingCopy(_) = place {
@@ -272,11 +283,16 @@ impl Load {
         Ok(())
     }
 
-    fn step_store(&mut self, batch: &mut ReceiveBatch<'_>, place: Place<'_>) -> Result<Step> {
+    fn step_store(
+        &mut self,
+        batch: &mut Batch<'_>,
+        place: Place<'_>,
+        size_rule: SizeRule,
+    ) -> Result<Step> {
         let Some(import) = &mut self.store else {
             return Ok(Step::More);
         };
-        let (step, _) = import_step(batch, Audience::Store, import, place)?;
+        let (step, _) = import_step(batch, Audience::Store, import, place, size_rule)?;
         if step != Step::Done {
             return Ok(step);
         }
@@ -285,7 +301,12 @@ impl Load {
         Ok(Step::More)
     }
 
-    fn step_circle(&mut self, batch: &mut ReceiveBatch<'_>, place: Place<'_>) -> Result<Step> {
+    fn step_circle(
+        &mut self,
+        batch: &mut Batch<'_>,
+        place: Place<'_>,
+        size_rule: SizeRule,
+    ) -> Result<Step> {
         let (Some(work), outcome) = (self.circles.front_mut(), &mut self.outcome) else {
             return Ok(Step::More);
         };
@@ -304,7 +325,7 @@ impl Load {
         }
         let is_downloaded = gaps.is_none_or(|it| it.is_filled(circle));
         match &mut work.phase {
-            CirclePhase::Behind(reached) => match shortcuts::of(batch.sync_state, circle.into()) {
+            CirclePhase::Behind(reached) => match batch.sync_state.shortcut_of(circle.into()) {
                 Some(shortcut) => {
                     let migrations = rows.schema().into_iter().flat_map(|it| it.migrations());
                     if migrations.map(|(at, _)| at).max() > Some(*reached) {
@@ -320,12 +341,12 @@ impl Load {
                 }
             },
             CirclePhase::Importing(import) => {
-                let (step, applied) = import_step(batch, circle.into(), import, place)?;
+                let (step, applied) = import_step(batch, circle.into(), import, place, size_rule)?;
                 work.applied = applied;
                 if step != Step::Done {
                     return Ok(step);
                 }
-                let transfer = transfer_of(batch.sync_state, circle.into())?;
+                let transfer = batch.sync_state.transfer_of(circle.into())?;
                 transfer.hand_on(&mut work.held.checkpoint_state, &mut work.held.chain);
                 if transfer.is_from_nothing() {
                     (work.held.checkpoint_state.schedule).leave_seconding_to_others();
@@ -374,12 +395,7 @@ impl Load {
     }
 
     /// Purges a circle ahead of the switch, which then finds no rows to delete.
-    fn purge(
-        &mut self,
-        batch: &mut ReceiveBatch<'_>,
-        circle: CircleId,
-        place: Place<'_>,
-    ) -> Result<()> {
+    fn purge(&mut self, batch: &mut Batch<'_>, circle: CircleId, place: Place<'_>) -> Result<()> {
         let Place::StagingCopy(device) = place else {
             return Ok(());
         };
@@ -405,7 +421,7 @@ impl Load {
 impl CircleWork {
     fn fold_page(
         &mut self,
-        batch: &mut ReceiveBatch<'_>,
+        batch: &mut Batch<'_>,
         page: Vec<PositionedEntry>,
         outcome: &mut Outcome,
     ) -> Result<()> {
@@ -414,9 +430,10 @@ impl CircleWork {
         // it. So the load's own copy stands in for that, during this page alone.
         self.exchange_held(batch.sync_state);
         let mut store = StoreState::MayHaveChanged;
-        let folded = page
-            .into_iter()
-            .try_for_each(|unsealed| self.fold(batch, unsealed?, &mut store, outcome));
+        let circumstances = unusual::of_tail(batch.sync_state);
+        let folded = page.into_iter().try_for_each(|unsealed| {
+            self.fold(batch, &*circumstances, unsealed?, &mut store, outcome)
+        });
         self.exchange_held(batch.sync_state);
         if self.held.load.as_ref().is_some_and(|load| load.is_surveyed) {
             report_applied(batch, self.circle.into(), self.applied);
@@ -433,7 +450,8 @@ impl CircleWork {
     /// Notes the verdict if the write is this device's own.
     fn fold(
         &mut self,
-        batch: &mut ReceiveBatch<'_>,
+        batch: &mut Batch<'_>,
+        circumstances: &dyn Circumstances,
         (position, entry, body): TailWrite,
         store: &mut StoreState,
         outcome: &mut Outcome,
@@ -443,7 +461,8 @@ impl CircleWork {
         let write = entry.write().ok_or(invalid)?;
         let part = write.part(circle.into()).ok_or(invalid)?;
         // A page is kept only as far as its keys are here, and they go only with the circle.
-        let body = circles::open_in_circle(batch, circle, position, entry, (part, body))?;
+        let body =
+            folding::open_in_circle(batch, circumstances, circle, position, entry, (part, body))?;
         let body = body.ok_or(circlestore_rows::Error::Damaged("list of keys"))?;
         self.applied.bytes += part.sealed.len() as u64;
         self.applied.rows += body.changes().map_or(0, |it| it.changes.len() as u64);
@@ -468,17 +487,12 @@ impl CircleWork {
             StoreState::MayHaveChanged => rows.fold_lagging(circle, position, &write)?,
             StoreState::Unchanged => rows.fold_next_lagging(circle, position, &write)?,
         };
-        crate::sync::receive::repeats::note_verdicts(
-            batch.database,
-            batch.sync_state,
-            (position, entry),
-            (&write, &verdicts),
-        )?;
+        circumstances.note_verdicts(batch, (position, entry), (&write, &verdicts))?;
         let id = entry.first_id();
         // A queued write that another device gives back may have parts that are yet to come.
         let is_whole =
             entry.sequence_proof().is_some() || batch.database.outbox().item(id).is_none();
-        if is_whole && copies::is_own(batch.database, &batch.identity, entry.actor(), id) {
+        if is_whole && own_ids::is_own(batch.database, &batch.identity, entry.actor(), id) {
             outcome.verdicts.push((id, verdicts.loss()));
         }
         Ok(())
@@ -487,7 +501,7 @@ impl CircleWork {
 
 /// Takes a circle that has no write between `folded` and `bound` as far as that, and compares its held rows with it.
 fn compare_held_rows(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     circle: CircleId,
     folded: Position,
     bound: Position,
@@ -528,19 +542,20 @@ fn unseal_page(
 
 /// Merges some more of an audience's checkpoints into the tables.
 fn import_step(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     audience: Audience,
     import: &mut Import,
     place: Place<'_>,
+    size_rule: SizeRule,
 ) -> Result<(Step, Applied)> {
     let (transfer, rows) = (
-        transfer_of(batch.sync_state, audience)?,
+        batch.sync_state.transfer_of(audience)?,
         batch.database.rows_mut(),
     );
     let mut chunks = |here: &Connection, run: usize, index: usize| {
         Ok(place.read_downloads(here, |it| transfer.chunk(it, audience, run, index))?)
     };
-    import.defer_indexes_after(batch.size_rule.few_rows());
+    import.defer_indexes_after(size_rule.few_rows());
     let step = match import.step(rows, &mut chunks)? {
         ImportStep::More => Step::More,
         ImportStep::Needs(run, index) => {
@@ -548,7 +563,7 @@ fn import_step(
             if transfer.downloaded.contains(&hash) {
                 return Err(circlestore_rows::Error::Damaged("download").into());
             }
-            batch.session.downloads.need(audience, hash);
+            batch.signals.push(Signal::ChunkNeeded(audience, hash));
             Step::Waiting
         }
         ImportStep::Done
@@ -565,12 +580,6 @@ fn import_step(
     };
     report_applied(batch, audience, applied);
     Ok((step, applied))
-}
-
-/// Dropping a transfer ends any load that uses it.
-pub(super) fn transfer_of(sync_state: &SyncState, audience: Audience) -> Result<&Transfer> {
-    let transfer = sync_state.transfers.get(&audience);
-    Ok(transfer.ok_or(circlestore_rows::Error::Damaged("record of a load"))?)
 }
 
 impl Place<'_> {
@@ -607,7 +616,7 @@ impl Place<'_> {
     }
 }
 
-fn report_applied(batch: &mut ReceiveBatch<'_>, audience: Audience, applied: Applied) {
+fn report_applied(batch: &mut Batch<'_>, audience: Audience, applied: Applied) {
     batch.sync_state.applied.insert(audience, applied);
     batch.events.push(batch.sync_state.progress(audience));
 }
@@ -615,10 +624,10 @@ fn report_applied(batch: &mut ReceiveBatch<'_>, audience: Audience, applied: App
 /// Checks that the founder signed the first schema, and that the migrations are those in the roster. A
 /// publisher could otherwise give the device triggers that copy its circles. Only a first load brings the first.
 fn check_signed_schema(database: &Database, sync_state: &SyncState) -> Result<()> {
-    let (rows, transfer) = (database.rows(), transfer_of(sync_state, Audience::Store)?);
+    let (rows, transfer) = (database.rows(), sync_state.transfer_of(Audience::Store)?);
     let (originals, rosters) = (rows.originals(), &sync_state.rosters);
     let begins_well = !transfer.is_from_nothing()
-        || writes::first_schema(database, sync_state)?
+        || folding::first_schema(database, sync_state)?
             .zip(rows.schema())
             .is_some_and(|(signed, schema)| schema.began_as(&signed));
     let is_trusted = |position, it: &Migration| {

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, Rosters};
 
-use super::publisher::PublishContext;
-use crate::{Result, sync::receive::batch::ReceiveBatch};
+use super::context::PublishContext;
+use crate::Result;
 
 /// How often in a retention a device looks, and how many entries an audience needs in one at most.
 const LOOKS: u64 = 16;
@@ -90,6 +90,11 @@ impl Forgetting {
         }
         Ok(is_urgent)
     }
+
+    /// Some device has logged such an entry.
+    pub fn note_forgotten(&mut self, audience: Audience, through: Position) {
+        self.due.retain(|it| it.0 != audience || it.1 > through);
+    }
 }
 
 fn may_log(context: &PublishContext<'_>, audience: Audience) -> bool {
@@ -106,28 +111,4 @@ fn may_log(context: &PublishContext<'_>, audience: Audience) -> bool {
             .access(me, audience, Rosters::NOW)
             .is_some()
         && !sync_state.rosters.is_read_only(me, audience)
-}
-
-/// Takes in such an entry. The audience's rows are as of its position.
-pub(super) fn read(
-    batch: &mut ReceiveBatch<'_>,
-    audience: Audience,
-    (position, through): (Position, Position),
-) -> Result<()> {
-    (batch.session.forgetting.due).retain(|it| it.0 != audience || it.1 > through);
-    if batch
-        .database
-        .rows()
-        .has_deletions_from(audience, through)?
-    {
-        // Which records last depends on the confirmed rows and conflicts.
-        batch.take_writes_off()?;
-        (batch.database.rows_mut()).forget_deletions(audience, position, through)?;
-        // A quiet circle's checkpoint falls due by this, and not by any write of its own.
-        if audience == Audience::Store {
-            let circles = batch.sync_state.held.keys().map(|it| Audience::Circle(*it));
-            batch.session.publisher.consider(circles);
-        }
-    }
-    Ok(())
 }

@@ -12,12 +12,16 @@ use circlestore_protocol::{
 };
 use circlestore_rows::Export;
 
-use super::{full_checkpoint_requests::FullCheckpointRequests, rounds::Rounds, unvouched};
+use super::{
+    context::{ExportContext, PublishContext},
+    full_checkpoint_requests::FullCheckpointRequests,
+    rounds::Rounds,
+};
 use crate::{
-    CheckpointRules, Device, Error, Event, Result,
+    Error, Event, Result,
     entropy::Random,
-    storage::{Database, Due, Schedule, SealedManifest, rebase},
-    sync::{body::PartBody, connection::outgoing::Outgoing, sync_state::SyncState},
+    storage::{Due, Schedule, SealedManifest, rebase},
+    sync::{audiences::unvouched, body::PartBody},
 };
 
 /// How often an entry is sent before its refusals are taken as final.
@@ -29,24 +33,6 @@ const SPREADS_OF_REST: u64 = 6;
 const MOST_YIELDS: u32 = 8;
 /// Someone is waiting for an import, and compressing is half the work of publishing its rows.
 const THREADS_OF_AN_IMPORT: usize = 3;
-
-/// What publishing and vouching may use of the rest of the syncer.
-pub(super) struct PublishContext<'a> {
-    pub device: &'a Device,
-    pub sync_state: &'a SyncState,
-    pub rules: CheckpointRules,
-    /// The device may disconnect as soon as it is current, so nothing is put off.
-    pub is_hurried: bool,
-    pub outgoing: &'a mut Outgoing,
-}
-
-/// What an export may use of the open transaction.
-pub(super) struct ExportContext<'a, 'r> {
-    pub database: &'a mut Database,
-    pub random: &'a mut Random<'r>,
-    pub events: &'a mut Vec<Event>,
-    pub outgoing: &'a mut Outgoing,
-}
 
 #[derive(Default)]
 pub(in crate::sync) struct Publisher {

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, CircleId};
 
 /// The most circles that a device works for between two pauses, and so in a single sync.
-pub(super) const CIRCLES_A_ROUND: usize = 16;
+const CIRCLES_A_ROUND: usize = 16;
 
 #[derive(Default)]
 pub(in crate::sync) struct Rounds {

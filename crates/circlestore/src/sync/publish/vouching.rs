@@ -8,12 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position, Rosters, Vouch};
 
-use super::{
-    publisher::{PublishContext, Sending},
-    rounds::Rounds,
-    unvouched,
-};
-use crate::{Result, storage::Agreed};
+use super::{context::PublishContext, publisher::Sending, rounds::Rounds};
+use crate::{Result, storage::Agreed, sync::audiences::unvouched};
 
 /// Each member adds this fraction of [`crate::CheckpointRules::spread_ms`] to the
 /// longest wait.

@@ -1,20 +1,18 @@
-//! What comes in. Messages are verified (`inbound`) and then applied in one transaction (`batch`):
-//! roster changes are decided again, and writes are opened and folded.
+//! Applying a verified message inside a transaction. The syncer chooses which of these a message goes to.
+//!
+//! | module | what it takes in |
+//! | --- | --- |
+//! | `welcome` | the end of a greeting |
+//! | `blocks` | a block of writes, which `writes` then folds |
+//! | `snapshots`, `rosters`, `pruning` | roster changes and keys, and what a snapshot makes useless |
+//! | `own_receipts` | the news that an entry of this device's is in the log |
+//! | `unusual`, `on_hold` | the circumstances of a fold |
 
-pub(super) mod batch;
-pub(super) mod circles;
-pub(super) mod expected_writes;
-pub(super) mod inbound;
-mod migrations;
+pub(super) mod blocks;
 pub(super) mod on_hold;
-mod own_entries;
-pub(super) mod own_writes;
-pub(super) mod receipt_gap;
-pub(super) mod reopened;
-pub(super) mod repeats;
+pub(super) mod own_receipts;
+mod pruning;
 pub(super) mod rosters;
-pub(super) mod sequences;
 pub(super) mod snapshots;
-mod unsealing;
-pub(super) mod verdicts;
-pub(super) mod writes;
+pub(super) mod unusual;
+pub(super) mod welcome;

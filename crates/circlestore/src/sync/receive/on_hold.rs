@@ -7,24 +7,19 @@
 
 use circlestore_protocol::{Audience, Epoch, Position, Rosters};
 
-use super::batch::ReceiveBatch;
 use crate::{
     Result,
     storage::{Sql, WITHHELD},
-    sync::{copies, load::rereading},
+    sync::{audiences::rereading, batch::Batch},
 };
 
 /// Whether it goes on without the store's keys that it lacks.
-pub(in crate::sync) fn is_on_hold(batch: &ReceiveBatch<'_>) -> bool {
+pub(in crate::sync) fn is_on_hold(batch: &Batch<'_>) -> bool {
     (batch.sync_state.rosters).is_on_hold(batch.identity.id(), Audience::Store, Rosters::NOW)
 }
 
 /// Whether the store's part at `position` is passed over. The first such part is recorded.
-pub(super) fn passes_over(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    epoch: Epoch,
-) -> Result<bool> {
+pub(super) fn passes_over(batch: &mut Batch<'_>, position: Position, epoch: Epoch) -> Result<bool> {
     if batch.sync_state.withheld.is_none()
         && is_on_hold(batch)
         && !batch.sync_state.can_decide(Audience::Store, epoch)
@@ -36,7 +31,7 @@ pub(super) fn passes_over(
 }
 
 /// Follows any news of the store's roster, in the same transaction. So no later write is ever folded into the old rows.
-pub(super) fn read_again_if_over(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+pub(super) fn read_again_if_over(batch: &mut Batch<'_>) -> Result<()> {
     if batch.sync_state.withheld.is_none() || is_on_hold(batch) || has_ended_on_hold(batch) {
         return Ok(());
     }
@@ -45,18 +40,11 @@ pub(super) fn read_again_if_over(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 
 /// Whether the device was revoked while on hold. The hold is gone if its user is, but no key comes, and
 /// reading the store again would only put off the device's erasure until its next connection.
-fn has_ended_on_hold(batch: &ReceiveBatch<'_>) -> bool {
+fn has_ended_on_hold(batch: &Batch<'_>) -> bool {
     let (rosters, device) = (&batch.sync_state.rosters, batch.identity.id());
     let revoked_at = (rosters.store().principal(device)).and_then(|it| it.span.until);
     let was_on_hold = |at: Position| {
         rosters.is_on_hold(device, Audience::Store, Position(at.0.saturating_sub(1)))
     };
-    revoked_at.is_some_and(was_on_hold)
-        && !copies::has_enrolled_successor(batch.database, batch.sync_state)
-}
-
-/// The store's cursors have gone back to the log's start.
-pub(super) fn forget(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    batch.sync_state.withheld = None;
-    batch.database.forget(WITHHELD)
+    revoked_at.is_some_and(was_on_hold) && !batch.sync_state.has_enrolled_successor(batch.database)
 }

@@ -4,96 +4,38 @@
 use std::collections::BTreeSet;
 
 use circlestore_protocol::{
-    Audience, Change, CircleChange, Denial, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange,
-    Motion, Position, PublicKeys, Rejection, Right, RosterChange, Rosters, StoreChange,
-    StoreFormat, UserId, VerifiedEntry, Wrap, WriteId,
-    message::{EntryReceipt, Mark, ToDevice},
+    Audience, Change, CircleChange, DeviceId, Entry, Epoch, Intent, Invitee, KeyChange, Motion,
+    Position, PublicKeys, Right, RosterChange, StoreChange, UserId, VerifiedEntry, Wrap, WriteId,
+    message::{EntryReceipt, Mark},
 };
 
-use super::{
-    batch::ReceiveBatch,
-    circles,
-    inbound::{RosterExtras, Verified},
-    snapshots,
-};
+use super::{on_hold, own_receipts, pruning};
 use crate::{
-    Error, Event, ItemState, Result, Tampering, UserDevice,
+    Event, ItemState, Result, Tampering, UserDevice,
     api::destruction,
     storage::{
         FirstSchema, Sql, Task,
         cancelled_adds::{self, ShutOut},
-        held_over, outbox, overtaken, rebase, reopenings, stamped_changes,
+        held_over, overtaken, rebase, reopenings, stamped_changes,
     },
     sync::{
-        connection::phase::EndReason,
-        copies,
-        load::{rereading, retry_state},
-        publish::witness,
-        recovery,
+        audiences::{circles, missing_keys, rereading},
+        batch::Batch,
+        inbound::{
+            messages::{RosterExtras, Verified},
+            roster_checks::{self, RosterOrder},
+        },
+        losses::steps,
+        outcomes::{items, own_ids, reopened},
         scope::Scope,
-        sync_state::OWED_TO_CODES,
+        session::phase::EndReason,
+        signal::Signal,
+        state::{OWED_TO_CODES, transfer::Transfer},
     },
 };
 
-/// Whether a roster is already past this change, as after a connection that was cut short.
-pub(in crate::sync) fn is_known(rosters: &Rosters, position: Position, entry: &Entry) -> bool {
-    entry
-        .roster()
-        .and_then(|roster| rosters.chain(roster.audience))
-        .is_some_and(|chain| position <= chain.last())
-}
-
-/// Whether a message has a change that a circle's roster is already past.
-pub(in crate::sync) fn repeats_a_circles_change(rosters: &Rosters, message: &ToDevice) -> bool {
-    let ToDevice::Rosters { entries, .. } = message else {
-        return false;
-    };
-    entries.iter().any(|it| {
-        (it.entry.roster()).is_some_and(|change| change.audience != Audience::Store)
-            && is_known(rosters, it.position, &it.entry)
-    })
-}
-
-/// Holds the changes of one message to the order in which a relay must send them.
-///
-/// A circle's change is decided by the store's roster as it is known then. A change of the store's
-/// that came later and claimed an earlier position would be part of a history that nobody has checked:
-/// a revocation could seem to precede an epoch whose key the revoked device has.
-#[derive(Default)]
-pub(in crate::sync) struct RosterOrder {
-    /// The latest change of any circle, once it has been needed.
-    latest_in_circles: Option<Position>,
-}
-
-impl RosterOrder {
-    /// Comes before each change that is applied.
-    pub fn check(&mut self, rosters: &Rosters, position: Position, entry: &Entry) -> Result<()> {
-        if (entry.roster()).is_some_and(|it| it.audience != Audience::Store) {
-            self.latest_in_circles = self.latest_in_circles.map(|it| it.max(position));
-            return Ok(());
-        }
-        let latest = self.latest_in_circles.get_or_insert_with(|| {
-            let chains = (rosters.circles()).filter_map(|(it, _)| rosters.chain(it.into()));
-            chains.map(|it| it.last()).max().unwrap_or_default()
-        });
-        if position <= *latest {
-            return Err(Tampering::Disorder(position).into());
-        }
-        Ok(())
-    }
-}
-
-/// Fails if an admin has raised the store to a format that this library does not read. The
-/// transaction is then undone, so nothing after the raise is ever judged by the old rules.
-pub(in crate::sync) fn require_readable(rosters: &Rosters) -> Result<()> {
-    if rosters.store().format() > StoreFormat::NEWEST {
-        return Err(Error::UpdateNeeded);
-    }
-    Ok(())
-}
-
 /// Tells the fold which format the store has at each position.
-pub(in crate::sync) fn follow_formats(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+pub(super) fn follow_formats(batch: &mut Batch<'_>) -> Result<()> {
     let formats = batch.sync_state.rosters.store().formats();
     if batch.database.rows().formats()? != formats {
         rebase::take_writes_off(batch.database)?;
@@ -103,7 +45,7 @@ pub(in crate::sync) fn follow_formats(batch: &mut ReceiveBatch<'_>) -> Result<()
 }
 
 pub(in crate::sync) fn read_rosters(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     entries: Vec<Verified>,
     RosterExtras {
         wraps,
@@ -114,41 +56,39 @@ pub(in crate::sync) fn read_rosters(
     (terms.iter()).try_for_each(|it| stamped_changes::keep_terms(batch.database, it))?;
     batch.session.expect_more_rosters();
     let wrapped = wraps.iter().filter_map(|it| it.audience.circle());
-    (batch.session.sender).review_keys_of(Scope::Only(wrapped.collect()));
+    batch
+        .signals
+        .push(Signal::KeysChanged(Scope::Only(wrapped.collect())));
     let mut order = RosterOrder::default();
     for (position, entry) in entries {
-        if !is_known(&batch.sync_state.rosters, position, &entry) {
+        if !roster_checks::is_known(&batch.sync_state.rosters, position, &entry) {
             order.check(&batch.sync_state.rosters, position, &entry)?;
             read_change(batch, position, &entry)?;
-            recovery::keep_change(batch.database, stamps, position, &entry)?;
-            require_readable(&batch.sync_state.rosters)?;
+            steps::keep_change(batch.database, stamps, position, &entry)?;
+            roster_checks::require_readable(&batch.sync_state.rosters)?;
         }
     }
     follow_formats(batch)?;
     wraps.iter().try_for_each(|wrap| read_wrap(batch, wrap))?;
-    super::on_hold::read_again_if_over(batch)
+    on_hold::read_again_if_over(batch)
 }
 
 /// The relay has sent every roster change and wrap up to `through`.
-pub(in crate::sync) fn complete_rosters(batch: &mut ReceiveBatch<'_>, through: Mark) -> Result<()> {
-    require_readable(&batch.sync_state.rosters)?;
+pub(in crate::sync) fn complete_rosters(batch: &mut Batch<'_>, through: Mark) -> Result<()> {
+    roster_checks::require_readable(&batch.sync_state.rosters)?;
     follow_formats(batch)?;
     let progress = batch.database.progress_mut();
     if through.position >= progress.roster.position {
         progress.roster = through;
         if batch.session.are_rosters_incomplete() {
-            snapshots::settle_snapshots(batch)?;
+            pruning::settle_snapshots(batch)?;
         }
         batch.session.note_rosters_complete();
     }
     Ok(())
 }
 
-fn read_change(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    entry: &VerifiedEntry,
-) -> Result<()> {
+fn read_change(batch: &mut Batch<'_>, position: Position, entry: &VerifiedEntry) -> Result<()> {
     let Some(RosterChange {
         audience, change, ..
     }) = entry.roster()
@@ -157,9 +97,9 @@ fn read_change(
     };
     // Writes up to the cursor were checked without this change, so a relay may not bring it up
     // now.
-    let is_held = audience.circle().is_none_or(|circle| {
-        circles::holds_at(batch.sync_state, &batch.identity, circle, position)
-    });
+    let is_held = audience
+        .circle()
+        .is_none_or(|circle| batch.sync_state.holds_at(&batch.identity, circle, position));
     if is_held && position <= batch.database.progress().data.position {
         return Err(Tampering::Disorder(position).into());
     }
@@ -185,13 +125,14 @@ fn read_change(
     };
 
     let rows = batch.sync_state.rosters.apply_to_rows(entry, position);
-    let rows = rows.map_err(|it| refusal_of(&batch.sync_state.rosters, entry, position, it))?;
+    let rows = rows
+        .map_err(|it| roster_checks::refusal_of(&batch.sync_state.rosters, entry, position, it))?;
     batch.unsaved.rosters.extend(rows);
     let scope = match revoked.is_empty() && reinstated.is_empty() {
         true => Scope::of_change(entry, batch.identity.id()),
         false => Scope::All,
     };
-    batch.session.sender.review_keys_of(scope.clone());
+    batch.signals.push(Signal::KeysChanged(scope.clone()));
     batch.sync_state.unsettle(position, scope);
     // Each opening of the store looks at every device, so a run of those would decode them all each time.
     if *audience != Audience::Store {
@@ -227,10 +168,13 @@ fn read_change(
     note_keys_owed_to_codes(batch, entry, *audience, change)?;
 
     if entry.author == batch.identity.id() {
-        batch.note_own(EntryReceipt {
-            stamp: entry.stamp,
-            position,
-        })?;
+        own_receipts::note(
+            batch,
+            EntryReceipt {
+                stamp: entry.stamp,
+                position,
+            },
+        )?;
         if let Some((users, devices)) = change.shuts_out() {
             let rosters = &batch.sync_state.rosters;
             match suspended.is_empty() {
@@ -260,17 +204,17 @@ fn read_change(
             destruction::note_left_in(connection, id, "spared", &spared)?;
             crate::api::grants::note(batch.database, rosters, id, (users, devices))?;
         }
-        batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
+        items::finish(batch, entry.stamp.id, ItemState::Applied, None)?;
     }
     if entry.actor() == batch.identity.id()
         && batch.database.outbox().item(entry.first_id()).is_some()
     {
-        batch.finish_item(entry.first_id(), ItemState::Applied, None)?;
-    } else if copies::is_by_a_relative(batch.sync_state, &batch.identity, entry.author)
+        items::finish(batch, entry.first_id(), ItemState::Applied, None)?;
+    } else if own_ids::is_by_a_relative(batch.sync_state, &batch.identity, entry.author)
         && let Some(item) = batch.database.outbox().item(entry.stamp.id)
     {
         reopenings::note_applied(batch.database, item, position)?;
-        batch.finish_item(entry.stamp.id, ItemState::Applied, None)?;
+        items::finish(batch, entry.stamp.id, ItemState::Applied, None)?;
     }
     // These can give this device the right to publish a checkpoint that others are waiting for.
     if matches!(
@@ -279,7 +223,7 @@ fn read_change(
             StoreChange::Keeper { .. } | StoreChange::Grant { .. } | StoreChange::Confirm(_)
         ) | Change::Circle(CircleChange::Add { .. } | CircleChange::Confirm { .. })
     ) {
-        batch.session.publisher.consider([*audience]);
+        batch.signals.push(Signal::CheckpointMayBeDue(*audience));
     }
     // These can make a checkpoint need a vouch that needed none, or give this device the right
     // to vouch.
@@ -291,7 +235,7 @@ fn read_change(
             )
         )
     {
-        batch.session.vouching.review([Audience::Store]);
+        batch.signals.push(Signal::VouchMayBeDue(Audience::Store));
     }
     match change {
         Change::Store(StoreChange::Found { schema, start, .. }) => {
@@ -312,7 +256,7 @@ fn read_change(
             Ok(())
         }
         Change::Key(KeyChange::Open(opening)) => give_up_epochs(batch, *audience, &opening.void),
-        Change::Snapshot(_) => snapshots::follow_snapshot(batch, *audience),
+        Change::Snapshot(_) => pruning::follow_snapshot(batch, *audience),
         Change::Recovery(_) => Ok(()),
         Change::Store(StoreChange::Revoke { users, .. }) => {
             let store = batch.sync_state.rosters.store();
@@ -357,7 +301,7 @@ fn read_change(
 /// A destructive migration that was refused for want of consent stays so. Another copy of the device may have
 /// shown it as rejected, and that leaves no trace in the log.
 pub(super) fn note_end_of_consent(
-    batch: &ReceiveBatch<'_>,
+    batch: &Batch<'_>,
     was_bound: bool,
     place: (Position, Option<WriteId>),
 ) -> Result<()> {
@@ -370,7 +314,7 @@ pub(super) fn note_end_of_consent(
 
 /// A removal that this device or a copy of it has made cancels the adds that it has gone ahead of.
 fn cancel_adds(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     (position, entry): (Position, &Entry),
     revoked: &BTreeSet<DeviceId>,
 ) -> Result<()> {
@@ -411,7 +355,7 @@ fn cancel_adds(
 
 /// An appointment does not undo a standing-down that its author had not seen.
 fn note_standing_down(
-    batch: &ReceiveBatch<'_>,
+    batch: &Batch<'_>,
     change: &Change,
     place: (Position, Option<WriteId>),
 ) -> Result<()> {
@@ -434,7 +378,7 @@ fn note_standing_down(
 
 /// The same for the standings-down after `known` that the store's snapshot at `position` has passed over.
 pub(super) fn note_skipped_standings_down(
-    batch: &ReceiveBatch<'_>,
+    batch: &Batch<'_>,
     known: Position,
     position: Position,
 ) -> Result<()> {
@@ -469,7 +413,7 @@ fn appointment_in(task: &Task) -> Option<(UserId, Option<Right>)> {
 /// A paper key cannot ask for a circle's key. So a device that had to ask then opens an epoch, whose key
 /// is wrapped for its user's codes too, and leads back to all that the device has.
 fn note_keys_owed_to_codes(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     entry: &Entry,
     audience: Audience,
     change: &Change,
@@ -496,20 +440,7 @@ fn note_keys_owed_to_codes(
     batch.database.put(OWED_TO_CODES, &state.owed_to_codes)
 }
 
-/// The error for a change that could not be applied. One that only the device's code rules out is no proof of a lie.
-pub(in crate::sync) fn refusal_of(
-    rosters: &Rosters,
-    entry: &VerifiedEntry,
-    position: Position,
-    denial: Denial,
-) -> Error {
-    match denial == Denial::Forked && rosters.contradicts_code(entry, position) {
-        true => Rejection::InviteEnded.into(),
-        false => Tampering::Entry(position, denial).into(),
-    }
-}
-
-fn read_join(batch: &mut ReceiveBatch<'_>, position: Position, device: DeviceId) {
+fn read_join(batch: &mut Batch<'_>, position: Position, device: DeviceId) {
     let rosters = &batch.sync_state.rosters;
     if device == batch.identity.id() {
         return;
@@ -535,12 +466,7 @@ fn read_join(batch: &mut ReceiveBatch<'_>, position: Position, device: DeviceId)
 
 /// A copy that has taken new keys is one more device that acts for its user, so her other
 /// devices hear of it.
-fn read_copy(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    device: DeviceId,
-    original: DeviceId,
-) {
+fn read_copy(batch: &mut Batch<'_>, position: Position, device: DeviceId, original: DeviceId) {
     let is_successor = batch
         .database
         .progress()
@@ -559,12 +485,7 @@ fn read_copy(
 }
 
 /// A paper key outlasts the device that made it, so the user's other devices hear of it.
-fn read_paper_key(
-    batch: &mut ReceiveBatch<'_>,
-    position: Position,
-    maker: DeviceId,
-    keys: &PublicKeys,
-) {
+fn read_paper_key(batch: &mut Batch<'_>, position: Position, maker: DeviceId, keys: &PublicKeys) {
     let (me, store) = (batch.identity.id(), batch.sync_state.rosters.store());
     if maker != me && store.acting_user(me, position).ok() == batch.sync_state.user_of(maker) {
         batch.events.push(Event::DeviceAdded(UserDevice {
@@ -575,7 +496,7 @@ fn read_paper_key(
     }
 }
 
-fn note_revoked(batch: &mut ReceiveBatch<'_>, revoked: &BTreeSet<DeviceId>) {
+fn note_revoked(batch: &mut Batch<'_>, revoked: &BTreeSet<DeviceId>) {
     let rosters = &batch.sync_state.rosters;
     for &id in revoked {
         let Some(principal) = rosters.store().principal(id) else {
@@ -595,12 +516,7 @@ fn note_revoked(batch: &mut ReceiveBatch<'_>, revoked: &BTreeSet<DeviceId>) {
     }
 }
 
-fn note_for_directory(
-    batch: &mut ReceiveBatch<'_>,
-    entry: &Entry,
-    audience: Audience,
-    change: &Change,
-) {
+fn note_for_directory(batch: &mut Batch<'_>, entry: &Entry, audience: Audience, change: &Change) {
     let (rosters, unsaved) = (&batch.sync_state.rosters, &mut batch.unsaved);
     let (store, me) = (rosters.store(), batch.identity.id());
     let user_of = |device| Some(store.principal(device)?.user);
@@ -693,7 +609,7 @@ unsaved.members.extend(circles.into_iter().flatten());
 /// keys from its code, which a relay may have shown an opening that it never logged. With the false key
 /// gone, the device asks for the true one.
 pub(in crate::sync) fn drop_false_keys(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     audience: Audience,
     from: Epoch,
 ) -> Result<()> {
@@ -703,7 +619,7 @@ pub(in crate::sync) fn drop_false_keys(
     (dropped.into_iter()).try_for_each(|epoch| keys.drop_key(audience, epoch))
 }
 
-fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
+fn read_wrap(batch: &mut Batch<'_>, wrap: &Wrap) -> Result<()> {
     let (audience, sync_state) = (wrap.audience, &mut *batch.sync_state);
     if sync_state.keyring.get(audience, wrap.epoch).is_some() {
         return Ok(());
@@ -720,7 +636,7 @@ fn read_wrap(batch: &mut ReceiveBatch<'_>, wrap: &Wrap) -> Result<()> {
     follow_new_keys(batch, audience)
 }
 
-fn follow_new_keys(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+fn follow_new_keys(batch: &mut Batch<'_>, audience: Audience) -> Result<()> {
     match audience {
         Audience::Store => {
             batch
@@ -740,7 +656,7 @@ fn follow_new_keys(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<(
 /// A reset. A device that had one of the keys, or a checkpoint from one that did, may hold what
 /// the others now count as lost, so it replays. It [holds over](held_over) the rows that it had.
 pub(super) fn give_up_epochs(
-    batch: &mut ReceiveBatch<'_>,
+    batch: &mut Batch<'_>,
     audience: Audience,
     void: &[Epoch],
 ) -> Result<()> {
@@ -752,8 +668,8 @@ pub(super) fn give_up_epochs(
     let had_key = void
         .iter()
         .any(|epoch| batch.sync_state.keyring.get(audience, *epoch).is_some());
-    if had_key || !void.is_empty() && witness::rests_on_a_voided_checkpoint(batch, audience) {
-        super::reopened::note(batch, audience, since)?;
+    if had_key || !void.is_empty() && rests_on_a_voided_checkpoint(batch, audience) {
+        reopened::note(batch, audience, since)?;
         match audience {
             Audience::Store => rereading::begin_after_reset(batch)?,
             Audience::Circle(circle) => circles::reload(batch, circle, None)?,
@@ -764,11 +680,11 @@ pub(super) fn give_up_epochs(
     }
     resume(batch, audience)?;
     // A reset that had to spare the missing key is a plain opening.
-    retry_state::look_past_missing_key(batch, audience)
+    missing_keys::look_past_missing_key(batch, audience)
 }
 
 /// Goes on with an audience that was waiting for a key, if it no longer has to.
-fn resume(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
+fn resume(batch: &mut Batch<'_>, audience: Audience) -> Result<()> {
     let sync_state = &mut *batch.sync_state;
     match audience {
         Audience::Store => {
@@ -795,59 +711,25 @@ fn resume(batch: &mut ReceiveBatch<'_>, audience: Audience) -> Result<()> {
     Ok(())
 }
 
-pub(in crate::sync) fn save_rosters(batch: &mut ReceiveBatch<'_>) -> Result<()> {
-    let (rosters, keyring) = (&batch.sync_state.rosters, &batch.sync_state.keyring);
-    batch
-        .database
-        .keys()
-        .keep_roster_rows(rosters, std::mem::take(&mut batch.unsaved.rosters))?;
-    if batch.database.progress().revoked {
-        return Ok(());
-    }
-    let circles = batch.unsaved.members.iter().chain(&batch.unsaved.held);
-    let changed = circles.map(|it| (*it).into()).chain([Audience::Store]);
-    let latest = changed
-        .filter_map(|it| Some(rosters.chain(it)?.last()))
-        .max();
-    outbox::note_change_shown(batch.database, latest.unwrap_or_default())?;
-    // The user's roles decide whether her undecided writes hold, and are in no footprint.
-    let own_user = batch.database.progress().user;
-    if own_user.is_some_and(|user| batch.unsaved.users.contains(&user))
-        || rebase::has_ruled_writes_in(batch.database, &batch.unsaved.members)
-    {
-        rebase::take_writes_off(batch.database)?;
-    }
-    batch.unsaved.users.iter().try_for_each(|user| {
+/// Whether the audience was loaded, or is being loaded, from a checkpoint that a reset has made
+/// wrong.
+fn rests_on_a_voided_checkpoint(batch: &mut Batch<'_>, audience: Audience) -> bool {
+    // A reset spoils all manifests from some position on, so the latest that was loaded speaks
+    // for the others.
+    let mut sources = Vec::from_iter(
         batch
-            .database
-            .directory()
-            .show_user(rosters, keyring, *user, batch.identity.id())
-    })?;
-    for code in &batch.unsaved.codes {
+            .checkpoint_state(audience)
+            .and_then(|(checkpoint_state, _)| checkpoint_state.loaded),
+    );
+    sources.extend(
         batch
-            .database
-            .directory()
-            .show_code(rosters, keyring, *code)?;
-    }
-    if batch.unsaved.has_settings {
-        batch.database.directory().show_settings(rosters)?;
-    }
-    let Some(me) = rosters.store().principal(batch.identity.id()) else {
-        return Ok(());
-    };
-    if batch.database.progress().device_number.0 != me.span.from {
-        batch.database.progress_mut().device_number = (me.span.from, me.ordinal as u16);
-        (batch.database.rows_mut()).set_device_number(me.ordinal as u16);
-    }
-    for circle in batch.unsaved.members.union(&batch.unsaved.removals) {
-        let has_keys = (rosters.epochs((*circle).into()).and_then(|it| it.newest()))
-            .is_some_and(|it| keyring.get((*circle).into(), it).is_some());
-        (batch.database.directory()).show_removals(rosters, (me.user, has_keys), *circle)?;
-    }
-    batch.unsaved.members.iter().try_for_each(|circle| {
-        batch
-            .database
-            .directory()
-            .show_members(rosters, me.user, *circle)
-    })
+            .sync_state
+            .transfers
+            .get(&audience)
+            .into_iter()
+            .flat_map(Transfer::manifests),
+    );
+    sources
+        .into_iter()
+        .any(|manifest| batch.sync_state.is_voided(audience, manifest))
 }

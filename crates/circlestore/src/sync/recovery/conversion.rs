@@ -12,7 +12,7 @@ use circlestore_protocol::{
 use circlestore_rows::{Draft, LooseRows};
 
 use crate::{
-    Result, Syncer,
+    Result,
     storage::{
         Database, Durability, QueuedMigration, Sql, Task, held_over,
         missing_authors::{self, MissingAuthor},
@@ -21,13 +21,15 @@ use crate::{
         sent_writes, stamped_changes, traces,
     },
     sync::{
+        batch::Batch,
         body::{PartBody, SignedPart},
-        receive::batch::ReceiveBatch,
+        replica::Replica,
     },
 };
 
 /// How the record of restarts starts: those seen, how many the device has followed, and the latest of these.
-type Record = (BTreeSet<WriteId>, u32, Option<(u64, bool, Absent)>);
+pub(super) type Record = (BTreeSet<WriteId>, u32, Option<(u64, bool, Absent)>);
+
 /// The devices that had ended, those that had not, and who had been removed from which circle, as of a position.
 type Absent = (
     BTreeSet<DeviceId>,
@@ -36,15 +38,15 @@ type Absent = (
 );
 
 /// Does nothing to a folder that has nothing of the kind.
-pub(in crate::sync) fn convert(syncer: &mut Syncer) -> Result<()> {
+pub(in crate::sync) fn convert(replica: &mut Replica) -> Result<()> {
     let any = "SELECT 1 FROM circlestore__unconverted LIMIT 1";
-    if (syncer.device.lock())
+    if (replica.device.lock())
         .read(|it| it.select(any, [], |_| Ok(())))?
         .is_empty()
     {
         return Ok(());
     }
-    syncer.transact_with(Durability::Durable, |batch| {
+    replica.transact_with(Durability::Durable, |batch| {
         keep_own_writes(batch)?;
         keep_changes(batch)?;
         keep_keys(batch)?;
@@ -63,7 +65,7 @@ fn records(database: &Database, kind: &str) -> Result<Vec<(Audience, i64, Vec<u8
     })
 }
 
-fn keep_own_writes(batch: &ReceiveBatch<'_>) -> Result<()> {
+fn keep_own_writes(batch: &Batch<'_>) -> Result<()> {
     let (database, store) = (&*batch.database, batch.sync_state.rosters.id());
     let mut writes = BTreeMap::<_, (_, Option<Task>, Vec<_>)>::new();
     for (kind, is_owed) in [("write", false), ("owed write", true)] {
@@ -111,7 +113,7 @@ fn keep_own_writes(batch: &ReceiveBatch<'_>) -> Result<()> {
 }
 
 /// Openings of epochs were not kept, nor what came before a change. A wrong guess at that raises a doubt at worst.
-fn keep_changes(batch: &ReceiveBatch<'_>) -> Result<()> {
+fn keep_changes(batch: &Batch<'_>) -> Result<()> {
     let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
     let mut lasts = BTreeMap::new();
     for (audience, position, body) in records(database, "change")? {
@@ -136,7 +138,7 @@ fn keep_changes(batch: &ReceiveBatch<'_>) -> Result<()> {
 }
 
 /// An admin who gave back this device's place in a circle had no key to wrap for it.
-fn keep_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+fn keep_keys(batch: &mut Batch<'_>) -> Result<()> {
     for (audience, epoch, key) in records(batch.database, "key")? {
         let (Ok(epoch), Some(key)) = (epoch.try_into().map(Epoch), AudienceKey::from_slice(&key))
         else {
@@ -154,7 +156,7 @@ fn keep_keys(batch: &mut ReceiveBatch<'_>) -> Result<()> {
 }
 
 /// No hash was kept of their authors' writes, so the rows leave the list only as they are found in their tables.
-fn list_former_rows(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+fn list_former_rows(batch: &mut Batch<'_>) -> Result<()> {
     let (database, rosters) = (&*batch.database, &batch.sync_state.rosters);
     let rows = records(database, "row")?;
     for (audience, _, schema) in rows.iter().filter(|(_, table, _)| *table < 0) {
@@ -190,7 +192,7 @@ fn list_former_rows(batch: &mut ReceiveBatch<'_>) -> Result<()> {
     Ok(())
 }
 
-fn doubt_the_absent(batch: &mut ReceiveBatch<'_>) -> Result<()> {
+fn doubt_the_absent(batch: &mut Batch<'_>) -> Result<()> {
     let Some((.., record)) = records(batch.database, "record")?.pop() else {
         return Ok(());
     };

@@ -6,19 +6,19 @@
 use circlestore_protocol::{Position, ReturnedFounding, message::ToRelay};
 
 use crate::{
-    Result, Syncer,
+    Result,
     storage::{
         Sql,
         restart_records::{self, STATUS_ASKED, TOKEN},
         stamped_changes,
     },
-    sync::connection::greeting::ConnectionPurpose,
+    sync::replica::Replica,
 };
 
-/// Follows a relay's word that it does not know the store. Returns whether the next connection returns its founding.
-pub(in crate::sync) fn return_founding(syncer: &mut Syncer) -> Result<bool> {
-    let (identity, first) = (&syncer.identity, Position::START.next());
-    let message = syncer.device.lock().read(|database| {
+/// Follows a relay's word that it does not know the store. Returns the message that brings it back, if that is due.
+pub(in crate::sync) fn return_founding(replica: &Replica) -> Result<Option<ToRelay>> {
+    let (identity, first) = (&replica.identity, Position::START.next());
+    replica.device.lock().read(|database| {
         let is_asked = database.get::<()>(STATUS_ASKED)?.is_some()
             || !restart_records::requests(database)?.is_empty();
         let entry = stamped_changes::at(database, first)?.map(|it| it.entry);
@@ -35,13 +35,5 @@ pub(in crate::sync) fn return_founding(syncer: &mut Syncer) -> Result<bool> {
                 signature,
             }),
         }))
-    })?;
-    let Some(message) = message else {
-        return Ok(false);
-    };
-    (syncer.greeting).reconnect_as(
-        &mut syncer.session,
-        ConnectionPurpose::Enrol(message.into(), None),
-    );
-    Ok(true)
+    })
 }

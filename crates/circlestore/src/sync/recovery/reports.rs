@@ -3,14 +3,17 @@
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{
-    Audience, AudienceReport, Chain, CopyReport, Position, Report, SourceState, StampedChange, Wait,
+    Audience, AudienceReport, Chain, CopyReport, Position, Report, RosterChange, Rosters,
+    SourceState, StampedChange, Wait,
 };
 
-use super::{carrying, doubts};
 use crate::{
     Result,
     storage::{Database, sent_writes, stamped_changes},
-    sync::sync_state::SyncState,
+    sync::{
+        losses::{carrying, doubts},
+        state::SyncState,
+    },
 };
 
 /// How many bytes of roster changes one report returns.
@@ -30,7 +33,7 @@ pub(super) fn report(
     let copy = |audience: Audience, chain: &Chain| CopyReport {
         last: chain.last(),
         head: chain.head(),
-        needs: match carrying::chain(sync_state, audience) {
+        needs: match sync_state.carried_chain(audience) {
             Some(_) => carrying::needs(sync_state),
             None => database.progress().chain.last(),
         },
@@ -43,7 +46,7 @@ pub(super) fn report(
         })
         .filter_map(|audience| {
             let roster = rosters.chain(audience)?;
-            let rows = chain_of_copy(database, sync_state, audience);
+            let rows = sync_state.chain_of_copy(database, audience);
             Some(AudienceReport {
                 audience,
                 roster: roster.head(),
@@ -55,7 +58,7 @@ pub(super) fn report(
     let mut states = Vec::new();
     for (audience, _) in (recovery.waiting.iter()).filter(|it| it.1 == Wait::Checkpoint(me)) {
         let cut = rosters.latest_resume(*audience).map(|it| it.resume.head);
-        let chain = chain_in_view(database, sync_state, *audience);
+        let chain = sync_state.chain_in_view(database, *audience);
         if let Some(chain) = chain.filter(|it| !is_parted && Some(it.head()) == cut) {
             states.push(SourceState {
                 audience: *audience,
@@ -77,34 +80,6 @@ pub(super) fn report(
         states,
         ..Report::default()
     })
-}
-
-/// The chain of an audience's writes, if its rows are those of that chain.
-pub(super) fn chain_in_view<'a>(
-    database: &'a Database,
-    sync_state: &'a SyncState,
-    audience: Audience,
-) -> Option<&'a Chain> {
-    let progress = database.progress();
-    if sync_state.rereading.is_some() || progress.data.position == Position::START {
-        return None;
-    }
-    match audience {
-        Audience::Store => Some(&progress.chain),
-        Audience::Circle(circle) => {
-            let held = sync_state.held.get(&circle)?;
-            held.load.is_none().then_some(&held.chain)
-        }
-    }
-}
-
-/// The same, or else that of a circle which is being [carried](carrying) back into view.
-pub(super) fn chain_of_copy<'a>(
-    database: &'a Database,
-    sync_state: &'a SyncState,
-    audience: Audience,
-) -> Option<&'a Chain> {
-    chain_in_view(database, sync_state, audience).or(carrying::chain(sync_state, audience))
 }
 
 /// The next of the roster changes that the relay wants, leaving out those up to `returned`.
@@ -131,4 +106,15 @@ pub(super) fn changes_to_return(
         }
     }
     Ok(changes)
+}
+
+/// Where each roster's last change is.
+pub(super) fn last_changes(rosters: &Rosters) -> impl Iterator<Item = (Audience, Position)> {
+    let circles = rosters.circles().map(|(it, _)| it.into());
+    ([Audience::Store].into_iter().chain(circles))
+        .filter_map(|it| Some((it, rosters.chain(it)?.last())))
+}
+
+pub(super) fn is_the_stores_resume(roster: &RosterChange) -> bool {
+    roster.audience == Audience::Store && roster.change.resume().is_some()
 }

@@ -6,13 +6,13 @@
 use circlestore_protocol::{Audience, DeviceId, Principal, Resumption, Rosters, UserId};
 
 /// Whether `restored` has no custodian, or the one that the device knows.
-pub(in crate::sync) fn keeps_the_custodian(former: &Rosters, restored: &Rosters) -> bool {
+pub(super) fn keeps_the_custodian(former: &Rosters, restored: &Rosters) -> bool {
     let custodian = restored.store().custodian();
     custodian.is_none() || (former.store().settled_custodian()).is_none_or(|it| it == custodian)
 }
 
 /// Whether `restored` ends with this device's revocation, by a `last_actor` who could have revoked it before too.
-pub(in crate::sync) fn is_revoked_in(
+pub(super) fn is_revoked_in(
     former: &Rosters,
     restored: &Rosters,
     last_actor: Option<DeviceId>,
@@ -39,11 +39,7 @@ pub(super) fn forgotten_in(
     is_forgotten.then(|| own.clone())
 }
 
-pub(in crate::sync) fn is_a_known_admins(
-    former: &Rosters,
-    restored: &Rosters,
-    device: DeviceId,
-) -> bool {
+pub(super) fn is_a_known_admins(former: &Rosters, restored: &Rosters, device: DeviceId) -> bool {
     known_user(former, restored, device).is_some_and(|it| former.store().is_admin(it))
 }
 

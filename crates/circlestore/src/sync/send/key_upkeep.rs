@@ -8,8 +8,8 @@ use circlestore_protocol::{
     message::DueChange,
 };
 
-use super::{pipeline::Pipeline, sealing::SendContext, used_code};
-use crate::sync::{scope::Scope, sync_state::SyncState};
+use super::{context::SendContext, openings, pipeline::Pipeline, used_code};
+use crate::sync::{scope::Scope, state::SyncState};
 
 /// Every holder of a key hears an ask for it. Each waits up to this long for each other one, so
 /// that few answer.
@@ -257,7 +257,7 @@ impl KeyUpkeep {
             .chain(openings_for_codes(sync_state))
             .chain(changes_after_notice(&sync_state.rosters, me))
             .chain(openings_after_a_restart(sync_state, audiences))
-            .chain(super::resumes::openings(sync_state, audiences))
+            .chain(openings::after_a_resume(sync_state, audiences))
             .chain(used_code::openings_in_circles(sync_state, audiences, me))
             .map(|ask| (now_ms, ask))
             .collect();

@@ -1,34 +1,12 @@
-//! Opening an audience's next epoch: behind the change that closes it, or else when an entry needs it.
+//! Which epochs are opened without being asked for: behind the change that closes one, and after a resume.
 
 use circlestore_protocol::{Audience, CircleId, Entry, Intent, Submission};
 
-use super::{
-    sealing::{Basis, SendContext},
-    sender::Sender,
-};
-use crate::storage::Lane;
+use super::context::SendContext;
+use crate::{storage::Lane, sync::state::SyncState};
 
 /// More removals than this should not wait behind the wraps of each other's openings.
 const FEW_REMOVALS: usize = 8;
-
-impl Sender {
-    pub(super) fn open_epoch(
-        &mut self,
-        context: &mut SendContext<'_>,
-        basis: Basis,
-        audience: Audience,
-    ) {
-        if let Some(ask) = context.composer().ask_before_opening(audience)
-            && !(self.pipeline).take_reservation(basis.now_ms, ask, context.outgoing)
-        {
-            return;
-        }
-        self.pipeline.count_delay();
-        // This fails only if the device has lost access, and the item that needed it is then
-        // rejected.
-        let _ = self.send_change(context, basis, context.new_id(), &opening(audience));
-    }
-}
 
 /// The opening to send with a roster change, if any.
 pub(super) fn behind(context: &SendContext<'_>, entry: &Entry) -> Option<Submission> {
@@ -57,7 +35,28 @@ fn is_left_to_a_writer(context: &SendContext<'_>, entry: &Entry, circle: CircleI
         || delays_a_removal().unwrap_or(true)
 }
 
-fn opening(audience: Audience) -> Intent {
+pub(super) fn opening(audience: Audience) -> Intent {
     let void = Vec::new();
     Intent::Open { audience, void }
+}
+
+/// The first opening of each audience since its resume. Members and codes that came back with the returned roster
+/// changes have no keys until then, and no write may come to bring it about.
+pub(super) fn after_a_resume(
+    sync_state: &SyncState,
+    audiences: &[Audience],
+) -> impl Iterator<Item = Intent> {
+    let rosters = &sync_state.rosters;
+    let opening = move |&audience: &Audience| {
+        let (resumed, epochs) = (rosters.latest_resume(audience)?, rosters.epochs(audience)?);
+        let newest = epochs.newest()?;
+        sync_state.keyring.get(audience, newest)?;
+        // A source opens one for its checkpoint.
+        let is_due = epochs.get(newest)?.span.from < resumed.position
+            && resumed.resume.source.is_none()
+            && sync_state.recovery.is_open(rosters, audience);
+        let void = Vec::new();
+        is_due.then_some(Intent::Open { audience, void })
+    };
+    audiences.iter().filter_map(opening)
 }

@@ -10,7 +10,7 @@ use circlestore_protocol::{
     message::{Budget, Refusal},
 };
 
-use super::plan::Setback;
+use super::plan::order::Setback;
 use crate::{Error, storage::Lane};
 
 /// The longest that a relay can make a device wait.

@@ -10,12 +10,11 @@ use circlestore_protocol::{
 
 use super::{
     pauses::{LONGEST_PAUSE_MS, Pauses, ServedItem},
-    plan::{SentWrites, Situation},
+    plan::{order::SentWrites, planner::Situation},
     reading_ahead::ReadingAhead,
-    receipts::Receipts,
     runs::RUN_BYTES,
 };
-use crate::sync::connection::outgoing::Outgoing;
+use crate::sync::session::outgoing::Outgoing;
 
 /// How long a relay may leave an entry unanswered, beside the time that it takes to send.
 const PATIENCE_MS: u64 = 10_000;
@@ -59,12 +58,14 @@ enum Reservation {
 #[derive(Default)]
 pub(super) struct Pipeline {
     pub pauses: Pauses,
-    pub receipts: Receipts,
+
     pub ahead: ReadingAhead,
     attempt: u32,
     flights: VecDeque<Flight>,
     bytes: usize,
     sent_writes: SentWrites,
+    /// An entry is known to be in the log while an earlier one is not, so nobody knows what the next must follow.
+    awaits_receipts: bool,
     /// The roster cursor when the oldest flight was built.
     built_at: Position,
     waiting_since: Option<u64>,
@@ -94,7 +95,7 @@ impl Pipeline {
     pub fn for_next_session(&self) -> Self {
         Self {
             delays: self.delays,
-            receipts: self.receipts.for_next_session(),
+
             ..Self::default()
         }
     }
@@ -204,7 +205,7 @@ impl Pipeline {
     pub fn is_open_to_urgent(&self) -> bool {
         let is_changing =
             (self.flights.back()).is_some_and(|it| it.kind == FlightKind::RosterChange);
-        !self.pauses.holds_all() && !is_changing && !self.receipts.has_gap()
+        !self.pauses.holds_all() && !is_changing && !self.awaits_receipts
     }
 
     /// Whether anything else may.
@@ -265,10 +266,15 @@ impl Pipeline {
         self.reservation = Reservation::NotAsked;
     }
 
-    /// Notes that an entry of this device's is in the log, and moves `last` on as far as that allows.
-    pub fn saved(&mut self, receipt: EntryReceipt, last: &mut Stamp) {
+    /// The greeting has ended, and with it any gap among the receipts.
+    pub fn note_receipts_listed(&mut self) {
+        self.awaits_receipts = false;
+    }
+
+    /// Notes that an entry of this device's is in the log. All up to `last` are known, and with `has_gap` a later one too.
+    pub fn saved(&mut self, receipt: EntryReceipt, last: Stamp, has_gap: bool) {
         let EntryReceipt { stamp, position } = receipt;
-        self.receipts.note(receipt, last);
+        self.awaits_receipts = has_gap;
         // An earlier try, from an old connection, may get in after a refusal.
         self.pauses.forget(stamp.id);
         if let Some(flight) = self.flights.pop_front_if(|flight| flight.stamp == stamp) {
@@ -372,7 +378,8 @@ mod tests {
                 served: None,
             };
             pipeline.sent(flight, position);
-            pipeline.saved(EntryReceipt { stamp, position }, &mut last);
+            pipeline.saved(EntryReceipt { stamp, position }, stamp, false);
+            last = stamp;
         }
     }
 }

@@ -5,17 +5,20 @@
 
 use circlestore_protocol::{Intent, Setting, StoreFormat};
 
-use super::sealing::{Basis, sender_of};
-use crate::Syncer;
+use super::{
+    context::{Basis, SendContext},
+    sender::Sender,
+};
+use crate::sync::replica::Replica;
 
-pub(super) fn is_due(syncer: &Syncer) -> bool {
-    syncer.sync_state.rosters.store().format() < StoreFormat::NEWEST
+pub(super) fn is_due(replica: &Replica) -> bool {
+    replica.sync_state.rosters.store().format() < StoreFormat::NEWEST
 }
 
 /// Sends the raise, unless one is on its way. If another device's gets there first, this one is refused as unchanged.
-pub(super) fn send(syncer: &mut Syncer, basis: Basis) {
-    if syncer.session.sender.pipeline.is_open() && !syncer.sync_state.is_changing_identity {
-        let (sender, mut context) = sender_of(syncer);
+pub(super) fn send(sender: &mut Sender, replica: &mut Replica, basis: Basis) {
+    if sender.pipeline.is_open() && !replica.sync_state.is_changing_identity {
+        let mut context = SendContext::of(replica);
         let raise = Intent::Set(Setting::Format(StoreFormat::NEWEST));
         let id = context.new_id();
         if let Err(reason) = sender.send_change(&mut context, basis, id, &raise) {

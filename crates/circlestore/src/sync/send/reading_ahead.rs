@@ -12,13 +12,14 @@ use circlestore_protocol::{
 };
 use circlestore_rows::MissedWrites;
 
+use super::pauses::Pauses;
 use crate::{
     Result,
     storage::Database,
     sync::{
-        Syncer,
-        receive::{inbound::Verified, writes::writes_between},
-        sync_state::SyncState,
+        inbound::{messages::Verified, verifying},
+        replica::Replica,
+        state::SyncState,
     },
 };
 
@@ -174,7 +175,9 @@ impl CircleAhead {
         if page.after != self.through || page.through <= page.after || self.writes > MOST_WRITES {
             return None;
         }
-        for (position, entry, write) in writes_between(page.after, page.through, entries).ok()? {
+        for (position, entry, write) in
+            verifying::writes_between(page.after, page.through, entries).ok()?
+        {
             let part = (write.part(audience))
                 .filter(|_| !sync_state.rosters.has_dropped(audience, position))?;
             let unsealed = (part, sync_state.unseal(entry, part));
@@ -192,10 +195,13 @@ impl CircleAhead {
 }
 
 /// Reads the pages that have come, and asks for more or lets the failed write go again.
-pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
-    let (session, sync_state) = (&mut syncer.session, &syncer.sync_state);
-    let pipeline = &mut session.sender.pipeline;
-    let ahead = &mut pipeline.ahead;
+pub(super) fn poll(
+    ahead: &mut ReadingAhead,
+    pauses: &mut Pauses,
+    replica: &mut Replica,
+) -> Result<()> {
+    let (session, sync_state) = (&mut replica.session, &replica.sync_state);
+
     let is_reading = |it: &ReadingAhead| {
         it.failure
             .as_ref()
@@ -207,7 +213,7 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     }
     let pages = std::mem::take(&mut ahead.pages).into_iter();
     let pages = Vec::from_iter(pages.map(|mut it| (verified(sync_state, &mut it), it)));
-    let unread = syncer.device.lock().read(|database| {
+    let unread = replica.device.lock().read(|database| {
         for (entries, page) in pages {
             let read = (ahead.circles.get_mut(&page.circle).zip(entries.as_ref()))
                 .and_then(|(it, entries)| it.read((database, sync_state), &page, entries));
@@ -229,7 +235,7 @@ pub(super) fn poll(syncer: &mut Syncer) -> Result<()> {
     };
     if failure.stage == Stage::MayGoAgain {
         tracing::debug!(through = %failure.at, "the device has read ahead for a failed guard");
-        pipeline.pauses.spare_reading(failure.at);
+        pauses.spare_reading(failure.at);
     }
     for (circle, after) in unread.into_iter().flatten() {
         if session.fetching.insert(circle) {

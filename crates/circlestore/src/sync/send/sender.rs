@@ -1,18 +1,27 @@
-//! The state of sending, and all that the rest of the syncer may ask of it or tell it.
-
-use std::sync::Arc;
+//! The state of sending: what the rest of the syncer may ask of it or tell it, and the steps that seal an entry and put it in flight.
 
 use circlestore_protocol::{
-    Audience, CircleId, Position, SnapshotTerms, Stamp, UploadId, WriteId,
-    message::DueChange,
-    message::{CircleHistory, EntryReceipt, Refusal},
+    Anchor, Audience, Change, CircleId, Denial, DeviceId, Epoch, Intent, Motion, Position,
+    Rejection, Rosters, SnapshotTerms, Stamp, StoreChange, Submission, Unready, UploadId, Wrap,
+    WriteId, WriteKind,
+    message::{CircleHistory, DueChange, EntryReceipt, Refusal},
 };
 
 use super::{
-    anchoring::AppliedMigrations, backlog::Backlog, cutting_in::CuttingIn, key_upkeep::KeyUpkeep,
-    pipeline::Pipeline, receipts::Receipts, sealing::Exposure, uploads::Uploads,
+    backlog::Backlog,
+    context::{Basis, SendContext},
+    cutting_in::CuttingIn,
+    key_upkeep::KeyUpkeep,
+    openings,
+    pipeline::{Flight, FlightKind, Pipeline},
+    plan::planner::{Planned, SendPlan},
+    runs::RUN_ENTRIES,
+    uploads::{Submit, Uploads},
 };
-use crate::{Error, sync::scope::Scope};
+use crate::{
+    Error, Result,
+    sync::{files, scope::Scope},
+};
 
 #[derive(Default)]
 pub(in crate::sync) struct Sender {
@@ -22,11 +31,29 @@ pub(in crate::sync) struct Sender {
     pub(super) migrations: AppliedMigrations,
     pub(super) backlog: Backlog,
     pub(super) cutting_in: CuttingIn,
-    pub(super) exposures: Vec<Exposure>,
+    exposures: Vec<Exposure>,
     /// In each lane, the item for whose sake the relay was last asked where the log ends.
     pub(super) asked_for: [i64; 3],
-    /// Held while new writes are signed as soon as they are made. The database watches it.
-    signing: Option<Arc<()>>,
+}
+
+/// The devices that an add was last sent with a circle's key for.
+///
+/// A relay discards what it refuses. In case it does not, the key is replaced if one of them is not
+/// to have it after all.
+struct Exposure {
+    item: WriteId,
+    key: (Audience, Epoch),
+    recipients: Vec<DeviceId>,
+}
+
+/// The migrations that the device has applied. A session ends if the schema is built anew, so the position
+/// of the latest says whether these are still all.
+#[derive(Default)]
+pub(super) struct AppliedMigrations {
+    pub latest: Option<Position>,
+    pub anchors: Vec<Anchor>,
+    /// Whether the next write waits for what only another member can do about them.
+    pub holds_a_write: bool,
 }
 
 impl Sender {
@@ -49,15 +76,6 @@ impl Sender {
     /// Follows any message of the relay's.
     pub fn note_heard(&mut self, now_ms: u64, is_welcome: bool) {
         self.cutting_in.note_heard(now_ms, is_welcome);
-    }
-
-    /// Returns what stays alive until [`Self::stop_signing`], or the session's end.
-    pub(super) fn start_signing(&mut self) -> std::sync::Weak<()> {
-        Arc::downgrade(self.signing.get_or_insert_default())
-    }
-
-    pub fn stop_signing(&mut self) {
-        self.signing = None;
     }
 
     /// Whether no entry is in flight.
@@ -126,17 +144,9 @@ impl Sender {
         self.pipeline.pauses.is_refused_in_vain()
     }
 
-    pub fn receipts(&self) -> &Receipts {
-        &self.pipeline.receipts
-    }
-
-    pub fn receipts_mut(&mut self) -> &mut Receipts {
-        &mut self.pipeline.receipts
-    }
-
-    /// Notes that an entry of this device's is in the log, and moves `last` on as far as that allows.
-    pub fn note_saved(&mut self, receipt: EntryReceipt, last: &mut Stamp) {
-        self.pipeline.saved(receipt, last);
+    /// As [`Signal::EntrySaved`](crate::sync::signal::Signal::EntrySaved).
+    pub fn note_saved(&mut self, receipt: EntryReceipt, last: Stamp, has_gap: bool) {
+        self.pipeline.saved(receipt, last, has_gap);
     }
 
     /// The relay has so many bytes of an upload. One that takes in new bytes is working, however slow the link.
@@ -183,11 +193,6 @@ impl Sender {
     }
 
     /// The rosters or the keys have changed, so there may be keys to ask for or to give.
-    pub fn review_keys(&mut self) {
-        self.key_upkeep.review(Scope::All);
-    }
-
-    /// The same, for some audiences only.
     pub fn review_keys_of(&mut self, scope: Scope) {
         self.key_upkeep.review(scope);
     }
@@ -205,4 +210,231 @@ impl Sender {
     pub fn note_snapshot(&mut self, audience: Audience) {
         self.key_upkeep.note_snapshot(audience);
     }
+
+    pub fn note_receipts_listed(&mut self) {
+        self.pipeline.note_receipts_listed();
+    }
+
+    /// Follows an item's end unsent. If it is an add, the key that it was sent with is replaced.
+    pub fn note_rejected(&mut self, id: WriteId) {
+        self.pipeline.pauses.forget(id);
+        for exposure in self.exposures.extract_if(.., |it| it.item == id) {
+            self.key_upkeep.rotate(exposure.key.0);
+        }
+    }
+
+    /// Asks for a second admin's consent. Returns false if that is done already, or cannot be.
+    pub(super) fn propose(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        intent: &Intent,
+    ) -> bool {
+        let motion = context
+            .composer()
+            .motion(basis.last, intent, &mut context.random());
+        motion.is_some_and(|motion| {
+            self.send_change(context, basis, context.new_id(), &Intent::Propose(motion))
+                .is_ok()
+        })
+    }
+
+    pub(super) fn send_change(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        id: WriteId,
+        intent: &Intent,
+    ) -> Result<(), Unready> {
+        self.send_change_with(context, basis, id, intent, None)
+    }
+
+    /// `list` is that of the code which the change makes.
+    pub(super) fn send_change_with(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        id: WriteId,
+        intent: &Intent,
+        list: Option<Wrap>,
+    ) -> Result<(), Unready> {
+        let stamp = self.pipeline.next_stamp(basis.last, id);
+        let mut submission = context
+            .composer()
+            .change(stamp, intent, &mut context.random())?;
+        submission.wraps.extend(list);
+        submission.check_size()?;
+        // An admin keeps too little of other circles' rosters to tell that a change would cost one of them.
+        let motion = submission.entry.roster().and_then(|it| it.change.motion());
+        let is_proposal = (submission.entry.roster())
+            .is_some_and(|it| matches!(it.change, Change::Store(StoreChange::Propose(_))));
+        let stands = |why: &Rejection| match why {
+            // Without that, it was for a paper key that had just become senior, which the change now leaves out.
+            Rejection::NeedsConsent => {
+                context
+                    .sync_state
+                    .is_bound_to_consent(context.identity.id())
+                    && !is_seconded(context, motion.as_ref())
+            }
+            // Someone who has left is sent none of what has happened in the circle since.
+            Rejection::Superseded => matches!(intent, Intent::Reinstate { .. }),
+            _ => matches!(
+                intent,
+                Intent::RevokeLineage { .. }
+                    | Intent::Remove { destroy: false, .. }
+                    | Intent::Reinstate { .. }
+            ),
+        };
+        if !is_proposal && let Some(why) = self.pipeline.objection_to(id).filter(stands) {
+            let (state, me) = (context.sync_state, context.identity.id());
+            if let Some(motion) = motion.filter(|it| state.rosters.can_suspend(me, it)) {
+                return self.send_change(context, basis, id, &Intent::Propose(motion));
+            }
+            return Err(Denial::from(why).into());
+        }
+        if let Intent::Add { .. } | Intent::Confirm { .. } = intent {
+            self.note_exposure(id, &submission.wraps)?;
+        }
+        let opening = openings::behind(context, &submission.entry);
+        self.submit(context, basis, submission);
+        opening
+            .into_iter()
+            .for_each(|opening| self.submit(context, basis, opening));
+        Ok(())
+    }
+
+    /// Opens the epochs that the rest of a run would otherwise wait for one by one. A pass needs an open one.
+    pub(super) fn open_epochs_for_passes(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        rest: &[Planned],
+    ) {
+        let rosters = &context.sync_state.rosters;
+        for item in rest {
+            if let SendPlan::Change(Intent::Add {
+                circle, invited, ..
+            }) = &item.plan
+                && !invited.is_empty()
+                && rosters.open_epoch((*circle).into(), Rosters::NOW).is_none()
+                && !self.pipeline.has_a_full_run()
+            {
+                let (audience, void) = ((*circle).into(), Vec::new());
+                // If this fails, the add is rejected in its turn.
+                let _ = self.send_change(
+                    context,
+                    basis,
+                    context.new_id(),
+                    &Intent::Open { audience, void },
+                );
+            }
+        }
+    }
+
+    fn note_exposure(&mut self, item: WriteId, wraps: &[Wrap]) -> Result<(), Unready> {
+        let Some(key) = wraps.first().map(|wrap| (wrap.audience, wrap.epoch)) else {
+            return Ok(());
+        };
+        let recipients: Vec<_> = wraps.iter().map(|wrap| wrap.recipient).collect();
+        let earlier = self
+            .exposures
+            .iter()
+            .filter(|earlier| earlier.item == item && earlier.key == key);
+        if earlier
+            .flat_map(|earlier| &earlier.recipients)
+            .any(|device| !recipients.contains(device))
+        {
+            return Err(Unready::NeedsEpoch(key.0));
+        }
+        self.exposures.retain(|it| it.item != item);
+        // Adds are sent in order, so any before these have ended.
+        self.exposures
+            .drain(..self.exposures.len().saturating_sub(2 * RUN_ENTRIES));
+        self.exposures.push(Exposure {
+            item,
+            key,
+            recipients,
+        });
+        Ok(())
+    }
+
+    pub(super) fn submit(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        submission: Submission,
+    ) {
+        let (entry, pipeline) = (&submission.entry, &mut self.pipeline);
+        let sealed = entry
+            .write()
+            .into_iter()
+            .flat_map(|write| write.parts())
+            .map(|part| part.sealed.len());
+        let bytes = sealed.sum::<usize>() + submission.wraps.len() * Wrap::BYTES;
+        let kind = match entry.write().map(|write| &write.kind) {
+            // What follows a rejection may depend on the rejected item. A handover is sent until it has been read.
+            None | Some(WriteKind::RejectionNotice | WriteKind::Handover) => {
+                FlightKind::RosterChange
+            }
+            Some(
+                WriteKind::Changes
+                | WriteKind::Withdrawn
+                | WriteKind::AskFullCheckpoint
+                | WriteKind::Returned(_)
+                | WriteKind::Restated(_),
+            ) => FlightKind::Write,
+            Some(
+                WriteKind::Pin
+                | WriteKind::Manifest(_)
+                | WriteKind::Vouch(_)
+                | WriteKind::Forget(_),
+            ) => FlightKind::CheckpointStep,
+        };
+        let flight = Flight {
+            stamp: entry.stamp,
+            bytes,
+            kind,
+            served: basis.served,
+        };
+        pipeline.sent(flight, basis.cursor);
+
+        self.uploads.push(Submit {
+            attempt: pipeline.attempt(),
+            queued: basis.queued,
+            folded: Some(basis.folded),
+            claims: files::claims_to_upload(context.device, &submission),
+            submission,
+        });
+        (self.uploads).release(basis.now_ms, pipeline.attempt(), context.outgoing);
+    }
+
+    pub(super) fn open_epoch(
+        &mut self,
+        context: &mut SendContext<'_>,
+        basis: Basis,
+        audience: Audience,
+    ) {
+        if let Some(ask) = context.composer().ask_before_opening(audience)
+            && !(self.pipeline).take_reservation(basis.now_ms, ask, context.outgoing)
+        {
+            return;
+        }
+        self.pipeline.count_delay();
+        // This fails only if the device has lost access, and the item that needed it is then
+        // rejected.
+        let _ = self.send_change(
+            context,
+            basis,
+            context.new_id(),
+            &openings::opening(audience),
+        );
+    }
+}
+
+/// Whether the store requires consent, and another admin has proposed this.
+fn is_seconded(context: &SendContext<'_>, motion: Option<&Motion>) -> bool {
+    let (state, me) = (context.sync_state, context.identity.id());
+    let mut proposals = state.rosters.store().consent().proposals().iter();
+    state.is_bound_to_consent(me)
+        && proposals.any(|it| Some(it.user) != state.user_of(me) && Some(&it.motion) == motion)
 }

@@ -4,69 +4,99 @@ use circlestore_protocol::{Audience, Intent, SchemaStanding, Unready, WriteKind}
 
 use super::{
     anchoring,
+    context::{Basis, SendContext},
     key_upkeep::UpkeepMoment,
-    plan::{Batch, plain_part},
+    plan::{parts, planner::NextItems},
     runs::Run,
-    sealing::{Basis, SendContext, sender_of},
     sender::Sender,
 };
 use crate::{
     Result,
     storage::Lane,
-    sync::{Syncer, body::PartBody, publish::export},
+    sync::{body::PartBody, replica::Replica},
 };
 
-/// Sends what is due ahead of the outbox's next `batch`. Returns whether that must now wait.
+/// What goes ahead of the outbox's next items.
+pub(super) enum Ahead {
+    Nothing,
+    /// They wait, if there are any.
+    Something,
+    /// There are none, and checkpoints may have the turn.
+    Checkpoints,
+}
+
+/// What has come of a step of a checkpoint.
+pub(in crate::sync) enum StepOutcome {
+    /// The flag says that there is room for another entry.
+    Sent(bool),
+    /// A recovery has closed its audience. Other audiences' steps may go.
+    HeldBack,
+    /// An epoch has to be opened first.
+    AwaitsAnEpoch,
+    /// The rosters do not allow it.
+    Denied,
+}
+
+/// Sends what is due ahead of the outbox's next `batch`.
 pub(super) fn send(
-    syncer: &mut Syncer,
+    sender: &mut Sender,
+    replica: &mut Replica,
     basis: Basis,
     standing: SchemaStanding,
-    batch: &Batch,
-) -> Result<bool> {
+    batch: &NextItems,
+) -> Ahead {
     let is_idle = batch.items.is_empty();
-    syncer.session.sender.migrations.holds_a_write = batch.awaits_the_anchor.is_some()
+    sender.migrations.holds_a_write = batch.awaits_the_anchor.is_some()
         && is_idle
         && !matches!(standing, SchemaStanding::Owes(_) | SchemaStanding::Anchored);
-    if send_upkeep_task(syncer, basis, !is_idle) {
-        return Ok(true);
+    if send_upkeep_task(sender, replica, basis, !is_idle) {
+        return Ahead::Something;
     }
     // A keeper does not wait for a second witness, who may need her checkpoint to read the migration at all.
     let is_anchored = matches!(
         standing,
         SchemaStanding::Anchored | SchemaStanding::Unsettled
     );
-    let keeps_the_store = !is_anchored && anchoring::keeps_the_store(syncer);
+    let keeps_the_store = !is_anchored && anchoring::keeps_the_store(replica);
     if let SchemaStanding::Owes(anchor) = standing {
         let served = batch.awaits_the_anchor.map(|id| (Lane::Writes, id));
         let is_wanted = is_idle
-            && !syncer.session.sender.pipeline.pauses.holds_unasked()
-            && (keeps_the_store || syncer.sync_state.rosters.store().awaits(&anchor));
+            && !sender.pipeline.pauses.holds_unasked()
+            && (keeps_the_store || replica.sync_state.rosters.store().awaits(&anchor));
         if (served.is_some() || is_wanted)
-            && anchoring::send(syncer, Basis { served, ..basis }, anchor)
+            && anchoring::send(sender, replica, Basis { served, ..basis }, anchor)
         {
-            return Ok(true);
+            return Ahead::Something;
         }
     }
     // Relays would trim the log for a checkpoint that no device can load.
     let may_publish =
-        !keeps_the_store || syncer.sync_state.in_need_of_a_full_checkpoint().is_some();
-    if is_idle && may_publish && !syncer.session.sender.pipeline.pauses.is_over_budget() {
-        while send_checkpoint_step(syncer, basis)? {}
+        !keeps_the_store || replica.sync_state.in_need_of_a_full_checkpoint().is_some();
+    if !is_idle {
+        Ahead::Nothing
+    } else if may_publish && !sender.pipeline.pauses.is_over_budget() {
+        Ahead::Checkpoints
+    } else {
+        Ahead::Something
     }
-    Ok(is_idle)
 }
 
 /// Sends the first upkeep task that is due and can be sent. Returns whether there was one.
-fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bool {
+fn send_upkeep_task(
+    sender: &mut Sender,
+    replica: &mut Replica,
+    basis: Basis,
+    outbox_waits: bool,
+) -> bool {
     let moment = UpkeepMoment {
         now_ms: basis.now_ms,
-        relay_unix_ms: syncer.greeting.relay_unix_ms(basis.now_ms),
-        is_time_fresh: syncer.greeting.clock.is_fresh(),
-        is_hurried: syncer.session.is_awaited(),
+        relay_unix_ms: replica.clock.unix_ms(basis.now_ms),
+        is_time_fresh: replica.clock.is_fresh(),
+        is_hurried: replica.session.is_awaited(),
         outbox_waits,
-        owes_first_rows: syncer.session.owes_first_rows(),
+        owes_first_rows: replica.session.owes_first_rows(),
     };
-    let (sender, mut context) = sender_of(syncer);
+    let mut context = SendContext::of(replica);
     while let Some(task) = sender
         .key_upkeep
         .next_task(&mut context, &sender.pipeline, moment)
@@ -87,7 +117,7 @@ fn send_upkeep_task(syncer: &mut Syncer, basis: Basis, outbox_waits: bool) -> bo
         return true;
     }
     if sender.key_upkeep.awaits_the_time() {
-        syncer.session.ask_the_time();
+        replica.session.ask_the_time();
     }
     false
 }
@@ -104,60 +134,40 @@ fn try_task(
         && sender.send_change(context, basis, id, task).is_ok()
 }
 
-/// Sends the next entry about a checkpoint. Returns whether another may follow it at once.
-fn send_checkpoint_step(syncer: &mut Syncer, basis: Basis) -> Result<bool> {
-    // A copy must read on to take its new id, so it still asks for a checkpoint that lets it.
-    let needs_a_checkpoint = syncer.sync_state.in_need_of_a_full_checkpoint().is_some();
-    if syncer.sync_state.is_changing_identity && !needs_a_checkpoint {
-        return Ok(false);
+/// Sends a write about a checkpoint.
+pub(in crate::sync) fn send_checkpoint_step(
+    sender: &mut Sender,
+    replica: &mut Replica,
+    basis: Basis,
+    (audience, kind, body): (Audience, &WriteKind, Vec<u8>),
+) -> Result<StepOutcome> {
+    let sync_state = &replica.sync_state;
+    if !(sync_state.recovery).may_send(&sync_state.rosters, replica.identity.id(), audience, kind) {
+        return Ok(StepOutcome::HeldBack);
     }
-    let Some((audience, kind, body)) = export::next_notice(syncer, basis.now_ms)? else {
-        return Ok(false);
-    };
-    let sync_state = &syncer.sync_state;
-    if !(sync_state.recovery).may_send(&sync_state.rosters, syncer.identity.id(), audience, &kind) {
-        export::notice_sent(
-            &mut syncer.session,
-            &mut syncer.sync_state,
-            audience,
-            &kind,
-            false,
-        );
-        return Ok(true);
-    }
-    let part = syncer.device.lock().read(|database| {
-        let body = match &kind {
+    let part = replica.device.lock().read(|database| {
+        let body = match kind {
             WriteKind::Manifest(it) => {
                 let schema = database.rows().schema();
                 PartBody::mark_contents((audience, it.through), body, schema, &sync_state.rosters)
             }
             _ => body,
         };
-        Ok(plain_part((database, sync_state), audience, body))
+        Ok(parts::plain_part((database, sync_state), audience, body))
     })?;
-    let (sender, mut context) = sender_of(syncer);
+    let mut context = SendContext::of(replica);
     let stamp = sender.pipeline.next_stamp(basis.last, context.new_id());
-    match context.composer().write_as(stamp, kind.clone(), &[part]) {
-        Ok(submission) => {
-            sender.submit(&mut context, basis, submission);
-            export::notice_sent(
-                &mut syncer.session,
-                &mut syncer.sync_state,
-                audience,
-                &kind,
-                true,
-            );
-            let is_own_step = matches!(kind, WriteKind::Pin | WriteKind::Manifest(_));
-            return Ok(is_own_step && syncer.session.sender.pipeline.is_open());
-        }
-        Err(Unready::NeedsEpoch(_)) => sender.open_epoch(&mut context, basis, audience),
-        Err(Unready::Denied(_)) => export::notice_sent(
-            &mut syncer.session,
-            &mut syncer.sync_state,
-            audience,
-            &kind,
-            false,
-        ),
-    }
-    Ok(false)
+    Ok(
+        match context.composer().write_as(stamp, kind.clone(), &[part]) {
+            Ok(submission) => {
+                sender.submit(&mut context, basis, submission);
+                StepOutcome::Sent(sender.pipeline.is_open())
+            }
+            Err(Unready::NeedsEpoch(_)) => {
+                sender.open_epoch(&mut context, basis, audience);
+                StepOutcome::AwaitsAnEpoch
+            }
+            Err(Unready::Denied(_)) => StepOutcome::Denied,
+        },
+    )
 }

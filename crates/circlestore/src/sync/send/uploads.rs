@@ -11,7 +11,7 @@ use circlestore_protocol::{
     Position, Submission, UploadId, UploadedWrite, file::Claim, message::ToRelay,
 };
 
-use crate::sync::connection::outgoing::Outgoing;
+use crate::sync::session::outgoing::Outgoing;
 
 /// How many bytes of pieces may be unanswered: at first, at least and at most.
 const FIRST_WINDOW: usize = 64 << 10;

@@ -3,8 +3,8 @@
 
 use circlestore_protocol::{Audience, DeviceId, Intent, Rosters};
 
-use super::sealing::SendContext;
-use crate::sync::sync_state::SyncState;
+use super::context::SendContext;
+use crate::sync::state::SyncState;
 
 /// The store's key is wrapped for every device, and a new one sends back the joins that are on their way. So a device
 /// waits, the longer the larger the store, and one opening serves all who have joined meanwhile.

@@ -1,0 +1,4 @@
+//! What every driver of a [`Syncer`](crate::Syncer) needs, whatever its sockets and timers are.
+
+pub(super) mod rotation;
+pub(super) mod rounds;
