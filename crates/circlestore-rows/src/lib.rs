@@ -28,6 +28,7 @@ mod identity;
 mod key;
 mod local;
 mod merge_rule;
+mod named_rows;
 mod nesting;
 mod order;
 mod part;

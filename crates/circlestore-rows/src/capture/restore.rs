@@ -446,13 +446,11 @@ fn naming(
     };
     (terms.additions.carried_over).clone_from(&part.terms.additions.carried_over);
     (terms.additions.handovers).clone_from(&part.terms.additions.handovers);
-    if let WritePurpose::Restore(Some(Restored { named, .. })) = &mut terms.purpose {
-        let mut own: Vec<_> = chosen
-            .values()
-            .filter(|it| it.audience == audience)
-            .collect();
-        own.sort_by_key(|it| it.ordinal);
-        for Nameable { ordinal, read, .. } in own {
+    if let WritePurpose::Restore(Some(Restored { named, padding, .. })) = &mut terms.purpose {
+        let mut own = Vec::from_iter(chosen.iter().filter(|(_, it)| it.audience == audience));
+        own.sort_by_key(|(_, it)| it.ordinal);
+        *padding = crate::named_rows::marks_for(tables, audience, own.iter().map(|(key, _)| **key));
+        for (_, Nameable { ordinal, read, .. }) in own {
             match named.last_mut().filter(|last| last.end == *ordinal) {
                 Some(last) => last.end += 1,
                 None => named.push(*ordinal..ordinal + 1),
@@ -479,7 +477,7 @@ fn naming(
 fn padded(mut part: OpenedPart, part_count: usize) -> OpenedPart {
     let bytes = Restored::padding_for(part.conflicts_named(), part_count);
     if let WritePurpose::Restore(Some(restored)) = &mut part.terms.purpose {
-        restored.padding = vec![0; bytes];
+        restored.padding.resize(bytes, 0);
     }
     part
 }

@@ -214,7 +214,7 @@ impl Recorded {
         let Some(part) = part.filter(|it| it.terms.purpose == WritePurpose::Restore(None)) else {
             return;
         };
-        let (mut ordinals, mut spelled_out) = (BTreeSet::new(), Vec::new());
+        let (mut ordinals, mut spelled_out) = (BTreeMap::new(), Vec::new());
         let mut identities = Vec::new();
         for ((change, read), identity) in
             part.changes_and_reads().zip(part.identities.changes.iter())
@@ -225,7 +225,7 @@ impl Recorded {
                 .ordinals
                 .get(&(Key::primary(table, &row), is_an_insert))
             {
-                Some(&ordinal) => drop(ordinals.insert(ordinal)),
+                Some(&ordinal) => drop(ordinals.insert(ordinal, Key::primary(table, &row))),
                 None => {
                     spelled_out.push((change.clone(), read.clone()));
                     identities.push(identity.clone());
@@ -236,7 +236,7 @@ impl Recorded {
             return;
         }
         let mut named = Vec::<Range<u32>>::new();
-        for &ordinal in &ordinals {
+        for &ordinal in ordinals.keys() {
             match named.last_mut().filter(|last| last.end == ordinal) {
                 Some(last) => last.end += 1,
                 None => named.push(ordinal..ordinal + 1),
@@ -244,10 +244,12 @@ impl Recorded {
         }
         (part.changes, part.terms.reads) = spelled_out.into_iter().unzip();
         part.identities.changes = identities.into_iter().collect();
+        let mut padding = crate::named_rows::marks_for(tables, audience, ordinals.values());
+        padding.resize(Restored::padding_for(ordinals.len(), part_count), 0);
         part.terms.purpose = WritePurpose::Undo(Undone {
             position,
             named,
-            padding: vec![0; Restored::padding_for(ordinals.len(), part_count)],
+            padding,
         });
     }
 }

@@ -81,7 +81,10 @@ impl Fold<'_> {
         part: &OpenedPart,
     ) -> Result<Vec<Option<(RowChange, Source, Identity)>>> {
         let WritePurpose::Restore(Some(Restored {
-            position, named, ..
+            position,
+            named,
+            padding,
+            ..
         })) = &part.terms.purpose
         else {
             return Ok(Vec::new());
@@ -91,6 +94,8 @@ impl Fold<'_> {
         let (mut changes, mut next) = (Vec::new(), 0);
         let by = Redoing::Folding(self.position, self.tables.format_at(self.position)?);
         let deleted = (self.tables).deleted_since(audience, *position, self.position)?;
+        let mut meant =
+            crate::named_rows::NamedRows::new(self.tables, (audience, self.position), padding)?;
         for ordinals in named {
             // Each conflict is read once at most, so the work is bounded by what the audience
             // holds.
@@ -104,10 +109,12 @@ impl Fold<'_> {
             }
             for conflict in kept {
                 if deleted.contains(&conflict.ordinal) {
+                    meant.check_next(None)?;
                     changes.push(None);
                     continue;
                 }
                 let redo = conflict.redo(self.tables, by)?.map_err(|_| malformed())?;
+                meant.check_next(redo.as_ref().map(|it| &it.change))?;
                 let source = match conflict.is_a_former_row() {
                     true => Source::KeptRow,
                     false => Source::Writer,

@@ -7,6 +7,7 @@ use super::{Fold, permission::Source};
 use crate::{
     Error, Identity, Loss, OpenedPart, Read, Result, RowChange, Undone, WritePurpose,
     key::Key,
+    named_rows::NamedRows,
     schema::LATEST,
     state::deletions::{Kind, Record},
 };
@@ -32,7 +33,9 @@ impl Fold<'_> {
         part: &OpenedPart,
     ) -> Result<Vec<Reversed>> {
         let WritePurpose::Undo(Undone {
-            position, named, ..
+            position,
+            named,
+            padding,
         }) = &part.terms.purpose
         else {
             return Ok(Vec::new());
@@ -40,6 +43,7 @@ impl Fold<'_> {
         self.note_conflicts(audience, *position);
         self.check_spelled_out(audience, part)?;
         let (mut changes, mut next) = (Vec::new(), 0);
+        let mut meant = NamedRows::new(self.tables, (audience, self.position), padding)?;
         for ordinals in named {
             // Each record is read once at most, so the work is bounded by what the audience holds.
             if ordinals.start < next || ordinals.is_empty() {
@@ -48,7 +52,7 @@ impl Fold<'_> {
             next = ordinals.end;
             let mut found = 0;
             for record in self.tables.free_records(audience, *position, ordinals) {
-                changes.extend(self.reversed(&record?)?);
+                changes.extend(self.reversed_if(&record?, |it| meant.check_next(it))?);
                 found += 1;
             }
             if found < ordinals.len() {
@@ -83,6 +87,15 @@ impl Fold<'_> {
 
     /// `None` if there is nothing left to do for the record.
     pub(super) fn reversed(&self, record: &Record) -> Result<Option<Reversed>> {
+        self.reversed_if(record, |_| Ok(()))
+    }
+
+    /// The same, unless `check` refuses the change that the record stands for.
+    fn reversed_if(
+        &self,
+        record: &Record,
+        check: impl FnOnce(Option<&RowChange>) -> Result<()>,
+    ) -> Result<Option<Reversed>> {
         if !matches!(record.kind, Kind::Delete | Kind::Update | Kind::Erased) {
             return Err(Loss::Malformed.because("an undo names a record that holds no row"));
         }
@@ -91,8 +104,9 @@ impl Fold<'_> {
             return Err(Error::UNREADABLE_RECORD);
         }
         let unfit = |_| Loss::SchemaChanged.because("a migration has left no place for its rows");
-        let Some(mut change) = (record.reversal(self.tables, self.position)?).map_err(unfit)?
-        else {
+        let change = (record.reversal(self.tables, self.position)?).map_err(unfit)?;
+        check(change.as_ref())?;
+        let Some(mut change) = change else {
             return Ok(None);
         };
         let is_anyones = record

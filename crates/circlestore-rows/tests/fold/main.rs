@@ -49,6 +49,7 @@ mod returning;
 mod routes;
 mod rowids;
 mod sandbox;
+mod shifted_ordinals;
 mod spanning;
 mod storage;
 mod store_indexes;

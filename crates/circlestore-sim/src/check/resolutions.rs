@@ -79,6 +79,22 @@ impl Expected {
                         .collect()
                 }
             };
+            let row_of = |change: &RowChange| match change {
+                RowChange::Insert { values: key, .. }
+                | RowChange::Update { key, .. }
+                | RowChange::Delete { key, .. } => (change.table(), key.first().cloned()),
+            };
+            let mut pairs = rows.iter().map(insert).zip(&inserts);
+            // The restore meant other rows, and so loses.
+            if only_lost.is_some()
+                && pairs.any(|(meant, it)| meant.is_some_and(|meant| row_of(&meant) != row_of(it)))
+            {
+                part.changes = vec![RowChange::Delete {
+                    table: circlestore_rows::schema::TableId(u16::MAX),
+                    key: Vec::new(),
+                }];
+                continue;
+            }
             self.rewrites
                 .convert_since(restored.position.0, &mut inserts);
             part.changes.extend(inserts);

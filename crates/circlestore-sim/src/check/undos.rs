@@ -38,6 +38,8 @@ pub struct ShownRecord {
     table: String,
     is_a_row: bool,
     content: String,
+    /// If a reset has come since it was shown: the records that were shown up to its ordinal.
+    numbered_by: Vec<ShownRecord>,
 }
 
 impl ShownRecord {
@@ -51,6 +53,7 @@ impl ShownRecord {
             as_of: position,
             table: table.into(),
             is_a_row: false,
+            numbered_by: Vec::new(),
             content,
         }
     }
@@ -145,6 +148,7 @@ impl Checker {
                 as_of: as_of(&bytes),
                 table,
                 is_a_row: change == "delete",
+                numbered_by: Vec::new(),
                 content,
             });
         }
@@ -162,7 +166,14 @@ impl Checker {
             let mut all = self.undoing.get(&(at, audience, ordinal))?.iter();
             all.rfind(|it| it.shown_at < position).cloned()
         };
-        named_by(part).map(shown).collect()
+        let numbered = |(at, ordinal)| {
+            let mut record = shown((at, ordinal))?;
+            if self.last_reset > record.shown_at {
+                record.numbered_by = (0..=ordinal).filter_map(|it| shown((at, it))).collect();
+            }
+            Some(record)
+        };
+        named_by(part).map(numbered).collect()
     }
 
     pub(super) fn follow_forget(
@@ -210,7 +221,11 @@ impl Expected {
                         .any(|it| it.0 == audience && it.1.is_about_the_same_as(record));
                 self.events
                     .extend(is_spent.then_some("undo that another has overtaken"));
-                is_late |= is_spent;
+                is_late |= is_spent
+                    || !record
+                        .numbered_by
+                        .iter()
+                        .all(|it| self.is_still_filed(audience, it));
                 if self.heads.range(at..position).next().is_some() {
                     self.events.push("undo across a migration");
                 }
@@ -244,6 +259,14 @@ impl Expected {
         }
         let mut gone = self.at(at - 1).rows.difference(&self.at(at).rows);
         gone.any(|it| it.audience == audience) || self.records.has_missed.contains(&(at, audience))
+    }
+
+    /// Whether the delete still does to a row what it had before a reset. If not, the later ordinals mean other rows.
+    fn is_still_filed(&self, audience: Audience, record: &ShownRecord) -> bool {
+        let at = record.deleted_at;
+        let [before, after] =
+            [at - 1, at].map(|it| self.row_of((it, audience), record).map(|(_, row)| row));
+        before.is_some() && before != after || self.records.has_missed.contains(&(at, audience))
     }
 
     /// The row that a record is about, and its table, as they are at a position.
