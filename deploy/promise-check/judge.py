@@ -381,7 +381,18 @@ class Judge:
             holder = keys.holders.get(place)
             if holder and labels[place] in keys.labels[place, holder] and self.has_seen(item, keys.arrived_at[place]):
                 labels[place] = holder
+            elif holder and labels[place] in keys.labels[place, holder] and (former := self.former_seen(item, place, labels[place])):
+                labels[place] = former
         return labels
+
+    def former_seen(self, item: dict, place: Place, label: str) -> str | None:
+        """The row that had this label before it was moved away and back, if the write can have seen that one and has missed its row.
+
+        The record does not show whether its device had read the return, so the verdict says which of the two it meant."""
+        keys = self.model.keys
+        verdicts = {it for at in self.positions.get(item.get("id"), []) for it in self.log[at]["verdicts"].values()}
+        seen = [it.name for it in keys.formers.get(place, ()) if it.name != keys.holders[place] and label in keys.labels[place, it.name]]
+        return seen[-1] if seen and verdicts & {"ParentMissing", "RowDeleted"} else None
 
     def has_seen(self, item: dict, position: float) -> bool:
         """Whether its device is known to have shown the write at that position. An undecided one has none, and is its own."""
