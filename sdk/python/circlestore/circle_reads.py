@@ -13,7 +13,7 @@ from .statements import Kind, Statement
 from .tables_read import ANY_TABLE, TablesRead
 
 # The system tables that show circles' names, members or rows.
-_SYSTEM_TABLES = "CIRCLES", "MEMBERS", "OUTBOX", "CONFLICTS", "DELETIONS", "VOIDED_ROWS"
+_SYSTEM_TABLES = "CIRCLES", "MEMBERS", "OUTBOX", "CONFLICTS", "PARENTS", "DELETIONS", "VOIDED_ROWS"
 _DEFINITIONS = """SELECT upper(name), type, sql, EXISTS (
                     SELECT 1 FROM pragma_foreign_key_list(it.name)
                     WHERE lower("table") IN ('circlestore_circles', 'circlestore_audiences'))
