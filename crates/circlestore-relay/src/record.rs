@@ -231,6 +231,12 @@ impl Record {
         }
     }
 
+    /// The circles in which it has a part, if it is a write.
+    pub(crate) fn circles_written(&self) -> impl Iterator<Item = circlestore_protocol::CircleId> {
+        let parts = self.entry.write().into_iter().flat_map(|it| it.parts());
+        parts.filter_map(|part| part.audience.circle())
+    }
+
     fn hash(&self, store: StoreId) -> LogHash {
         prefix(&digest("record", &(store, self.fields())).0)
     }

@@ -11,15 +11,17 @@
 //! | `schedule` | who is served next: a circle's readers first, then the group that has waited longest |
 //! | `pace` | how long a round should take |
 //! | `page` | what one reader is sent next |
+//! | `circle_parts` | which circles' parts that shows |
+//! | `messages` | how its messages are put together, and which readers share them |
 //! | `subscribers` | whether a round can write to a socket itself, or must wake the session |
 //! | `window` | how much one connection may be sent before its device acknowledges some |
 
-mod blocks;
+mod circle_parts;
 mod downlink;
 mod line;
+mod messages;
 mod pace;
 mod page;
-mod private;
 mod schedule;
 mod subscribers;
 mod window;
@@ -30,18 +32,17 @@ use circlestore_protocol::{Position, Rosters, UserId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use self::{
-    blocks::SharedBlocks,
-    private::SharedMessages,
-    schedule::{Next, Schedule},
-    subscribers::{Occasion, Pass},
-};
 pub(crate) use self::{
     downlink::Downlink,
     line::Line,
     page::{Cursor, FeedPage, LIVE_PAGE_BYTES, Reader, revocation},
     subscribers::{IdleSession, Interest, Subscription},
     window::DelaySample,
+};
+use self::{
+    messages::SharedMessages,
+    schedule::{Next, Schedule},
+    subscribers::{Occasion, Pass},
 };
 use crate::log::{StoreLog, is_large};
 
@@ -60,8 +61,7 @@ const LONGEST_TIME_SLICE: Duration = Duration::from_millis(25);
 /// The fan-out of one store on one relay.
 pub(crate) struct FanOut {
     log: Arc<StoreLog>,
-    blocks: SharedBlocks,
-    private: SharedMessages,
+    messages: SharedMessages,
     schedule: Mutex<Schedule>,
     /// How many groups the schedule has.
     groups: watch::Sender<usize>,
@@ -75,8 +75,7 @@ pub(crate) struct FallenBehind(Arc<FanOut>);
 impl FanOut {
     pub fn new(log: Arc<StoreLog>) -> Self {
         Self {
-            blocks: SharedBlocks::default(),
-            private: SharedMessages::default(),
+            messages: SharedMessages::default(),
             schedule: Schedule::new(log.context().limits().blocks_per_second).into(),
             groups: watch::Sender::default(),
             circles_scanned: log.progress().head.into(),

@@ -4,24 +4,24 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use circlestore_protocol::{Audience, DeviceId, Position, Rosters, UserId, message::Mark};
-
-use super::{
-    FanOut,
-    blocks::{EncodedBlock, encode_block},
-    private::PrivateWrites,
+use circlestore_protocol::{
+    Audience, CircleId, DeviceId, Position, Rosters, UserId, message::Mark,
 };
+
+use super::{FanOut, circle_parts::Access, messages::EncodedMessage, schedule::GROUP_SIZE};
 use crate::{
     Limits, Unserved,
     engine::LogRange,
     limits::ReadLane,
-    log::{LogView, Progress, StoreLog, StoreParts},
+    log::{EncodedWrites, LogView, PageSize, Progress, StoreLog},
     record::{Record, RecordStream},
 };
 
-/// The most that a live device is sent at once. Beyond that it is catching up, and takes turns with
-/// the others that are.
+/// A write or a run of answers of this size is large: it takes turns with other readers' data.
 pub(crate) const LIVE_PAGE_BYTES: usize = 64 << 10;
+
+/// The memory for messages that a store's readers share, for each reader. That is a sixth of what a connection takes.
+const SHARED_BYTES_A_READER: usize = 4 << 10;
 
 /// The device or code at the other end of a session.
 #[derive(Debug, Clone, Copy)]
@@ -46,10 +46,10 @@ pub(crate) struct FeedPage {
     pub through: Mark,
     /// If not, it is certain that the page changes no roster that the reader sees.
     pub may_have_rosters: bool,
-    /// An encoded [`ToDevice::Private`], if the reader's circles have had writes.
-    private: Option<Bytes>,
+    /// The writes to the reader's circles, if there are any.
+    private: Option<EncodedMessage>,
     /// It starts where the last block that was sent ended.
-    block: EncodedBlock,
+    block: EncodedMessage,
 }
 
 impl Cursor {
@@ -113,27 +113,57 @@ impl FeedPage {
         let may_have_rosters = may_have_rosters(&view, reader, after);
         let revoked_at = may_have_rosters.then(|| revocation(rosters, reader));
         let end = revoked_at.flatten().map_or(head, |it| it.min(head));
-        let bytes = bytes.min(fan_out.log.context().limits().page());
-        let (mut through, mut circle_writes) =
-            tail.page_for(reader.user, rosters, after, end, bytes);
-        if may_have_rosters
-            && let Some(last) = last_before_removal(circle_writes.iter().copied(), rosters, reader)
-        {
-            through = through.min(last);
-            circle_writes.retain(|record| record.position() <= last);
-        }
+        let readers = fan_out.log.subscribers().get() as usize;
+        let size = PageSize {
+            bytes: bytes.min(fan_out.log.context().limits().page()),
+            is_aligned: readers > GROUP_SIZE,
+        };
+        let share = |span, make: &dyn Fn() -> EncodedMessage| {
+            (fan_out.messages).get_or_make(span, readers * SHARED_BYTES_A_READER, make)
+        };
+        let mut through = tail.block_end(after, end, size);
+        let circles = Vec::from_iter(tail.circles_for(reader.user, rosters, after));
+        let mut access = Access::of(reader.id, rosters);
+        let private = match circles[..] {
+            [] => None,
+            // Whoever is in this circle throughout, and has nothing in any other, is sent the same bytes.
+            [circle]
+                if !may_have_rosters
+                    && [after.next(), through]
+                        .iter()
+                        .all(|at| access.reads(circle.into(), *at)) =>
+            {
+                let span = tail.circle_span(circle, after, through, size);
+                span.map(|(first, last, is_all)| {
+                    through = if is_all { through } else { last };
+                    let make = || circle_message(&view, circle, after, last);
+                    share((first, last, circle.into()), &make)
+                })
+            }
+            _ => {
+                let mut page = tail.circles_page(circles, after, through, size.bytes);
+                let records = page.items.iter().map(|it| it.record());
+                if let Some(last) = records.clone().next_back().filter(|_| !page.is_last) {
+                    through = last.position();
+                }
+                if may_have_rosters
+                    && let Some(last) = last_before_removal(records, rosters, reader)
+                {
+                    through = through.min(last);
+                    page.items.retain(|it| it.record().position() <= last);
+                }
+                access.message(page.items.iter().map(|it| (it.record(), it.whole())))
+            }
+        };
         let through = tail.mark_at(through)?;
-        let parts = tail.store_parts(after, through.position);
-        let block = fan_out
-            .blocks
-            .get_or_encode(cursor.sent, through.position, || {
-                encode_block(cursor.sent, through, parts)
-            });
+        let block = share((cursor.sent, through.position, Audience::Store), &|| {
+            let parts = Vec::from_iter(tail.store_parts(after, through.position));
+            EncodedMessage::block(cursor.sent, through, &parts)
+        });
         Some(Self {
             through,
             may_have_rosters,
-            private: PrivateWrites::among(circle_writes, rosters, reader.id)
-                .encode_or_share(&fan_out.private),
+            private,
             block,
         })
     }
@@ -193,12 +223,14 @@ impl FeedPage {
         reader: Reader,
         cursor: Cursor,
     ) -> Self {
-        let parts = StoreParts::of(records.iter());
+        let parts = EncodedWrites::store_parts(records.iter());
+        let view = log.view();
+        let access = Access::of(reader.id, view.state.rosters());
         Self {
             through,
             may_have_rosters: true,
-            private: PrivateWrites::among(records, log.view().state.rosters(), reader.id).encode(),
-            block: encode_block(cursor.sent, through, [&parts].into_iter()),
+            private: access.message(records.iter().map(|it| (it, None))),
+            block: EncodedMessage::block(cursor.sent, through, &[parts]),
         }
     }
 
@@ -218,7 +250,7 @@ impl FeedPage {
             through,
             may_have_rosters: may_have_rosters(&log.view(), reader, cursor.scanned),
             private: None,
-            block: encode_block(cursor.sent, through, std::iter::empty()),
+            block: EncodedMessage::block(cursor.sent, through, &[] as &[EncodedWrites]),
         })
     }
 
@@ -231,18 +263,37 @@ impl FeedPage {
     }
 
     pub fn bytes(&self) -> usize {
-        let optional = [&self.private, &self.block.large_write].into_iter();
-        self.block.message.len() + optional.flatten().map(Bytes::len).sum::<usize>()
+        self.block.bytes() + self.private.as_ref().map_or(0, EncodedMessage::bytes)
     }
 
-    /// In the order in which they must be sent. Only a page of over [`LIVE_PAGE_BYTES`] can have a
-    /// message that is in two pieces.
-    pub fn into_messages(self) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
-        let private = self.private.map(|message| (message, None));
-        private
-            .into_iter()
-            .chain([(self.block.message, self.block.large_write)])
+    /// Whether it ends in a write so large that its readers take turns for it.
+    pub fn has_large_write(&self) -> bool {
+        self.block.large_write.is_some()
     }
+
+    /// In the order in which they must be sent, each with the [large write](Self::has_large_write) that ends it.
+    pub fn into_messages(self) -> impl Iterator<Item = (Bytes, Option<Bytes>)> {
+        let messages = self.private.into_iter().chain([self.block]);
+        messages.map(|it| (it.start, it.large_write))
+    }
+}
+
+/// One circle's writes, for a reader who is in none of their other circles.
+fn circle_message(
+    view: &LogView,
+    circle: CircleId,
+    after: Position,
+    last: Position,
+) -> EncodedMessage {
+    let page = view.tail.circles_page([circle], after, last, usize::MAX);
+    let writes = page.items.iter().map(|it| {
+        let whole = it
+            .whole()
+            .filter(|_| it.record().circles_written().count() == 1);
+        let shown = || EncodedWrites::showing([it.record()], |part| part == circle.into());
+        whole.cloned().unwrap_or_else(shown)
+    });
+    EncodedMessage::private(&Vec::from_iter(writes))
 }
 
 /// The furthest that a page with these records may go: to just before the reader's removal from a

@@ -92,22 +92,26 @@ impl Schedule {
     }
 
     pub fn add(&mut self, user: UserId, progress: Progress, now: Duration) -> Arc<Slot> {
-        let number = self.vacant.pop_first().unwrap_or_else(|| {
-            let first = self.slots.len();
-            let numbers = first..first + GROUP_SIZE;
-            let slots: Arc<[_]> = numbers.clone().map(Slot::new).collect();
-            self.vacant.extend(numbers.skip(1));
-            self.slots
-                .extend(slots.iter().map(|slot| (slot.clone(), Duration::ZERO)));
-            self.groups.push_back(Group {
+        let number = (self.vacant.pop_first()).unwrap_or_else(|| self.add_slot(progress, now));
+        self.by_user.entry(user).or_default().push(number);
+        self.slots[number].0.clone()
+    }
+
+    /// Slots are made one at a time, since most stores have only a few subscribers and a round visits every slot.
+    fn add_slot(&mut self, progress: Progress, now: Duration) -> usize {
+        let number = self.slots.len();
+        self.slots.push((Slot::new(number), Duration::ZERO));
+        let newest = &self.slots[number - number % GROUP_SIZE..];
+        let slots = newest.iter().map(|(slot, _)| slot.clone()).collect();
+        match (self.groups.iter_mut()).find(|it| it.slots.len() < GROUP_SIZE) {
+            Some(group) => group.slots = slots,
+            None => self.groups.push_back(Group {
                 slots,
                 progress,
                 served_at: now,
-            });
-            first
-        });
-        self.by_user.entry(user).or_default().push(number);
-        self.slots[number].0.clone()
+            }),
+        }
+        number
     }
 
     pub fn remove(&mut self, user: UserId, number: usize) {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use circlestore_protocol::UserId;
 use parking_lot::Mutex;
 
-use super::{Cursor, Downlink, FanOut, FeedPage, LIVE_PAGE_BYTES, Reader, page::may_have_rosters};
+use super::{Cursor, Downlink, FanOut, FeedPage, Reader, page::may_have_rosters};
 use crate::{log::Progress, metrics::Counted};
 
 /// Where a session and the fan-out meet.
@@ -224,9 +224,10 @@ impl<'a> Pass<'a> {
         let Some(credit) = downlink.credit(self.now) else {
             return Outcome::LeftToSession;
         };
-        let (head, most) = (self.progress.head, credit.min(LIVE_PAGE_BYTES));
-        let page = FeedPage::from_tail(self.fan_out, *reader, *cursor, head, most).filter(|page| {
-            !page.may_have_rosters && page.through.position >= head && page.bytes() <= most
+        let head = self.progress.head;
+        let page = FeedPage::from_tail(self.fan_out, *reader, *cursor, head, credit).filter(|it| {
+            let fits = it.bytes() <= credit && !it.has_large_write();
+            !it.may_have_rosters && it.through.position >= head && fits
         });
         let Some(page) = page else {
             return Outcome::LeftToSession;

@@ -2,6 +2,7 @@
 //! the rest.
 
 mod circle_activity;
+mod encoded_writes;
 mod file_activity;
 mod files;
 mod follower;
@@ -11,7 +12,6 @@ mod reading;
 mod rebuilding;
 mod removals;
 mod shared_read;
-mod store_parts;
 pub(crate) mod tail;
 mod trimmed;
 
@@ -44,10 +44,10 @@ use crate::{
 
 pub(crate) use self::{
     circle_activity::is_large,
+    encoded_writes::EncodedWrites,
     follower::LogFollower,
     rebuilding::{replay, usable_state},
-    store_parts::StoreParts,
-    tail::{Tail, TailRecord},
+    tail::{PageSize, Tail, TailRecord},
 };
 
 /// How long a store waits for a log that does not answer before it sends its devices elsewhere.

@@ -3,13 +3,13 @@
 
 use std::{
     collections::{BTreeSet, HashMap, VecDeque, vec_deque},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use circlestore_protocol::{CircleId, DeviceId, Position, Rosters, UserId, message::Mark};
 use itertools::Itertools;
 
-use super::{StoreParts, circle_activity::CircleActivity};
+use super::{EncodedWrites, circle_activity::CircleActivity, is_large};
 use crate::{
     engine::{LogRange, Page},
     record::{FiledWrap, FullRecord, RECORD_WEIGHT, Record, RecordStream, Tip},
@@ -23,7 +23,7 @@ pub(crate) struct Tail {
     /// The position before the oldest record.
     start: Mark,
     kept: VecDeque<TailRecord>,
-    index: HashMap<TailIndexKey, VecDeque<Position>>,
+    index: HashMap<TailIndexKey, VecDeque<Indexed>>,
     weight: usize,
     circle_activity: CircleActivity,
 }
@@ -31,11 +31,38 @@ pub(crate) struct Tail {
 /// A record, prepared once so that each session has almost nothing left to do.
 pub(crate) struct TailRecord {
     full_record: Arc<FullRecord>,
-    store_parts: StoreParts,
+    store_parts: EncodedWrites,
+    /// For a write to a large circle, its encoding with every part shown. To keep that for all circles would double
+    /// the tail, and nearly all are small.
+    whole: Option<OnceLock<EncodedWrites>>,
     bytes: usize,
     /// Of all the records that this tail has had, up to and including this one.
     total_cost: usize,
     weight: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Indexed {
+    position: Position,
+    /// Of the records under its key, up to and including this one.
+    total_bytes: usize,
+}
+
+/// About how much a page may hold.
+#[derive(Clone, Copy)]
+pub(crate) struct PageSize {
+    pub bytes: usize,
+    /// A page that cannot reach the end then stops where other readers' pages do, although they began elsewhere. From
+    /// there on the readers share their pages.
+    pub is_aligned: bool,
+}
+
+impl PageSize {
+    /// The running total of bytes at which a page that begins at `start` is full.
+    fn full_at(self, start: usize) -> usize {
+        let step = 1 << (self.bytes.max(1).ilog2() * u32::from(self.is_aligned));
+        (start + self.bytes) / step * step
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,7 +74,7 @@ enum TailIndexKey {
 impl TailRecord {
     pub fn new(full_record: Arc<FullRecord>) -> Self {
         let (store_parts, bytes) = (
-            StoreParts::of([&full_record.record].into_iter()),
+            EncodedWrites::store_parts([&full_record.record].into_iter()),
             full_record.record.bytes(),
         );
         let weight = RECORD_WEIGHT
@@ -57,6 +84,7 @@ impl TailRecord {
         Self {
             full_record,
             store_parts,
+            whole: None,
             bytes,
             total_cost: 0,
             weight,
@@ -65,6 +93,12 @@ impl TailRecord {
 
     pub fn record(&self) -> &Record {
         &self.full_record.record
+    }
+
+    /// Its encoding for a reader of all its parts, if that is kept.
+    pub fn whole(&self) -> Option<&EncodedWrites> {
+        let encode = || EncodedWrites::showing([self.record()], |_| true);
+        self.whole.as_ref().map(|it| it.get_or_init(encode))
     }
 
     /// Its share of a page, for a reader who is in none of its circles.
@@ -109,10 +143,25 @@ impl Tail {
     pub fn extend(&mut self, records: Vec<TailRecord>, rosters: &Rosters) {
         self.circle_activity
             .note(records.iter().map(TailRecord::record), rosters);
+        let mut large = HashMap::new();
         for mut kept in records {
             let position = kept.record().position();
-            kept.keys()
-                .for_each(|key| self.index.entry(key).or_default().push_back(position));
+            for key in kept.keys() {
+                let indexed = self.index.entry(key).or_default();
+                let total_bytes = indexed.back().map_or(0, |it| it.total_bytes) + kept.bytes;
+                indexed.push_back(Indexed {
+                    position,
+                    total_bytes,
+                });
+            }
+            let is_to_many = kept.record().circles_written().any(|circle| {
+                let ask = || (rosters.circle(circle)).is_some_and(|it| is_large(it, position));
+                *large.entry(circle).or_insert_with(ask)
+            });
+            if is_to_many {
+                kept.whole = Some(OnceLock::new());
+                kept.weight += kept.bytes;
+            }
             kept.total_cost = self.kept.back().map_or(0, |last| last.total_cost) + kept.cost();
             self.weight += kept.weight;
             self.kept.push_back(kept);
@@ -155,48 +204,65 @@ impl Tail {
         kept.or(Some(self.start).filter(|start| start.position == position))
     }
 
-    /// A user's next page from a position that it reaches back to: how far towards `end` it goes,
-    /// and in order every write there with a circle part that the user may read, and perhaps a few
-    /// more.
-    pub fn page_for(
+    /// The circles in which a user may have something to read after a position that it reaches back to.
+    pub fn circles_for(
         &self,
         user: UserId,
         rosters: &Rosters,
         after: Position,
-        end: Position,
+    ) -> impl Iterator<Item = CircleId> {
+        self.circle_activity.written_circles(user, rosters, after)
+    }
+
+    /// The writes to some circles between two positions, in order, as far as they fit in a page.
+    pub fn circles_page(
+        &self,
+        circles: impl IntoIterator<Item = CircleId>,
+        after: Position,
+        through: Position,
         page_bytes: usize,
-    ) -> (Position, Vec<&Record>) {
-        let through = self.block_end(after, end, page_bytes);
-        let keys = self
-            .circle_activity
-            .written_circles(user, rosters, after)
-            .map(|circle| TailIndexKey::Stream(RecordStream::Writes(circle.into())));
-        let writes = keys
-            .map(|key| self.indexed(key, after, through))
+    ) -> Page<&TailRecord> {
+        let writes = (circles.into_iter())
+            .map(|circle| self.indexed(writes_of(circle), after, through))
             .kmerge()
             .dedup()
-            .filter_map(|at| self.get(at).map(|it| (it.record(), at, it.bytes)));
-        let Page { items, is_last } = Page::fill(writes, page_bytes);
-        (
-            items
-                .last()
-                .filter(|_| !is_last)
-                .map_or(through, |last| last.position()),
-            items,
-        )
+            .filter_map(|at| self.get(at).map(|it| (it, at, it.bytes)));
+        Page::fill(writes, page_bytes)
+    }
+
+    /// The same for one circle, without looking at each write: the positions of the page's first and last, and whether
+    /// it holds them all. `None` if there is no write.
+    pub fn circle_span(
+        &self,
+        circle: CircleId,
+        after: Position,
+        through: Position,
+        size: PageSize,
+    ) -> Option<(Position, Position, bool)> {
+        let all = self.index.get(&writes_of(circle))?;
+        let [first, end] = [after, through].map(|at| all.partition_point(|it| it.position <= at));
+        let last = (first..end).last()?;
+        let start = all[first].total_bytes - self.get(all[first].position)?.bytes;
+        let reaching = |full| all.partition_point(|it| it.total_bytes < full).max(first);
+        let cut = match reaching(start + size.bytes) < last {
+            true => reaching(size.full_at(start)),
+            false => last,
+        };
+        Some((all[first].position, all[cut].position, cut == last))
     }
 
     /// Other people's circles hardly count, so a flood of writes to them leaves a live session one
     /// block behind.
-    pub fn block_end(&self, after: Position, end: Position, page_bytes: usize) -> Position {
+    pub fn block_end(&self, after: Position, end: Position, size: PageSize) -> Position {
         let mut between = self.between(after, end);
         let (Some(first), Some(last)) = (between.clone().next(), between.next_back()) else {
             return after;
         };
-        let full = first.total_cost - first.cost() + page_bytes;
-        if last.total_cost <= full {
+        let start = first.total_cost - first.cost();
+        if last.total_cost <= start + size.bytes {
             return end.max(after);
         }
+        let full = size.full_at(start);
         let short_of_full = self.kept.partition_point(|kept| kept.total_cost < full);
         self.kept[short_of_full].record().position()
     }
@@ -206,7 +272,7 @@ impl Tail {
         &self,
         after: Position,
         through: Position,
-    ) -> impl Iterator<Item = &StoreParts> + Clone {
+    ) -> impl Iterator<Item = &EncodedWrites> {
         self.between(after, through).map(|kept| &kept.store_parts)
     }
 
@@ -290,8 +356,13 @@ impl Tail {
     /// A stream that was quiet before the tail began is here whole from further back.
     fn has_all_of(&self, &LogRange { stream, after, .. }: &LogRange) -> bool {
         let prior = || {
-            let oldest =
-                self.record_at(*self.index.get(&TailIndexKey::Stream(stream))?.front()?)?;
+            let oldest = self.record_at(
+                *self
+                    .index
+                    .get(&TailIndexKey::Stream(stream))?
+                    .front()
+                    .map(|it| &it.position)?,
+            )?;
             oldest
                 .streams()
                 .find(|(it, _)| *it == stream)
@@ -323,11 +394,31 @@ impl Tail {
         let later = self
             .index
             .get(&key)
-            .map(|all| all.range(all.partition_point(|it| *it <= after)..));
+            .map(|all| all.range(all.partition_point(|it| it.position <= after)..));
         later
             .into_iter()
             .flatten()
-            .copied()
+            .map(|it| it.position)
             .take_while(move |position| *position <= through)
+    }
+}
+
+fn writes_of(circle: CircleId) -> TailIndexKey {
+    TailIndexKey::Stream(RecordStream::Writes(circle.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn aligned_pages_that_begin_at_different_places_end_at_the_same() {
+        let ends = |is_aligned, bytes| {
+            let size = PageSize { bytes, is_aligned };
+            [4096, 5000, 8000].map(|start| size.full_at(start))
+        };
+        assert_eq!(ends(true, 4096), [8192; 3]);
+        assert_eq!(ends(true, 6000), [8192, 8192, 12288]);
+        assert_eq!(ends(false, 4096), [8192, 9096, 12096]);
     }
 }
