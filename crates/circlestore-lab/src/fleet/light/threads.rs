@@ -29,6 +29,10 @@ const RETURNING_A_THREAD: usize = 100;
 const WRITES_A_THREAD: usize = 3_000;
 /// A store with so many writes a second would hold up others on its threads.
 const BUSY: usize = 50;
+/// A thread that has run out of work sleeps this long before it waits on its sockets. On loopback a relay's write would
+/// otherwise wake the thread for each message, and pay for that with its own processor, which it would not for a phone.
+/// It adds up to this much to every wait that is measured.
+const NAP: Duration = Duration::from_micros(200);
 const PROBE_EVERY: Duration = Duration::from_millis(10);
 
 /// Devices of different habits never share a thread. On phones of their own, those with a long
@@ -114,6 +118,7 @@ impl LightThreads {
     fn start(&self) -> Result<LightThread> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
+            .on_thread_park(|| std::thread::sleep(NAP))
             .build()?;
         let ((sender, jobs), clock, probes) =
             (unbounded_channel(), self.clock, self.probes.clone());
