@@ -15,6 +15,9 @@ use crate::sync::{scope::Scope, state::SyncState};
 /// that few answer.
 const SPREAD_MS_A_PRINCIPAL: u64 = 10;
 const LONGEST_SPREAD_MS: u64 = 60_000;
+/// A revocation of many devices gives every device of thousands of circles an opening to make, just when relays are
+/// slow to show that another has made it. Beyond a few, each revoked device spreads those openings as one more member would.
+const FEW_REVOKED: usize = 32;
 /// An admin leaves an expired code to its maker for this long, which also allows for one relay's
 /// wrong clock.
 const ADMINS_GRACE_MS: u64 = 24 * 60 * 60 * 1000;
@@ -263,27 +266,41 @@ impl KeyUpkeep {
             .collect();
         let wait = used_code::ms_until_opening_the_store(context);
         self.used_code_due_at = wait.map(|it| now_ms + it);
-        let spread = |audience| {
-            let principals = sync_state.rosters.recipients(audience, Rosters::NOW).len() as u64;
-            let longest = LONGEST_SPREAD_MS.min(principals * SPREAD_MS_A_PRINCIPAL);
+        let spread = |audience, others: usize| {
+            let principals = sync_state.rosters.recipients(audience, Rosters::NOW).len() + others;
+            let longest = LONGEST_SPREAD_MS.min(principals as u64 * SPREAD_MS_A_PRINCIPAL);
             now_ms + context.random().below(longest)
         };
-        let earlier = std::mem::take(&mut self.show_at);
+        let revocations = sync_state.rosters.store().provisional_revocations();
+        let revoked = revocations.map(|(_, it)| it.ended.len()).max();
+        let revoked = revoked.unwrap_or_default().saturating_sub(FEW_REVOKED);
+        // A circle that has not changed is not looked at again. Otherwise each opening that arrives would make a
+        // supervisor's device go through all her circles that still wait for theirs.
+        let is_unchanged = |it: &Audience| {
+            let is_held = it
+                .circle()
+                .is_some_and(|it| sync_state.held.contains_key(&it));
+            is_held && audiences.binary_search(it).is_err()
+        };
+        let mut earlier = std::mem::take(&mut self.show_at);
+        (self.show_at).extend(earlier.extract_if(.., |it, _| is_unchanged(it)));
         for audience in circles_with_keys_to_show(sync_state, audiences, me) {
-            let due = earlier
-                .get(&audience)
-                .copied()
-                .unwrap_or_else(|| spread(audience));
+            let due = earlier.get(&audience).copied();
+            let due = due.unwrap_or_else(|| spread(audience, revoked));
             self.show_at.insert(audience, due);
-            let void = Vec::new();
-            list.push((due, Intent::Open { audience, void }));
         }
+        let first_showing = list.len();
+        list.extend(self.show_at.iter().map(|(&audience, &due)| {
+            let void = Vec::new();
+            (due, Intent::Open { audience, void })
+        }));
+        let showings = first_showing..list.len();
         let earlier = std::mem::take(&mut self.answer_at);
         for ((audience, epoch), devices) in answerable_asks(sync_state, audiences) {
             let due = earlier
                 .get(&(audience, epoch))
                 .copied()
-                .unwrap_or_else(|| spread(audience));
+                .unwrap_or_else(|| spread(audience, 0));
             self.answer_at.insert((audience, epoch), due);
             list.push((
                 due,
@@ -294,7 +311,7 @@ impl KeyUpkeep {
                 },
             ));
         }
-        for (_, task) in &list {
+        for (_, task) in list[..showings.start].iter().chain(&list[showings.end..]) {
             if let Intent::AskKey { audience, .. }
             | Intent::Open { audience, .. }
             | Intent::Rewrap { audience, .. } = *task
