@@ -9,12 +9,27 @@ from grammar import Cursor, decode, encode
 from keys import derive, unseal
 
 
+def read_short_identities(head: int, cursor: Cursor) -> dict:
+    runs = []
+    while True:
+        length = cursor.read("uint32") if head & 16 else 1
+        born = None if head & 3 == 1 else {"bytes": cursor.take(8) if head & 3 == 3 else None}
+        parents = []
+        for _ in range(head >> 2 & 3):
+            table, columns, leads_to = cursor.read("(uint32, uint32, uint32)")
+            parents.append({"table": table >> 1, "columns": columns, "leads_to": leads_to, "born": {"bytes": cursor.take(8) if table & 1 else None}})
+        runs.append((length, {"born": born, "values": [], "parents": parents}))
+        if not head & 32:
+            return {"changes": runs}
+        head = cursor.read("byte")
+
+
 def read_body(body, is_of_store, format):
-    identities = None
-    if body[1:3] == b"\x80\x00" and body[0] in (0, 9):
+    identities, head = None, 0
+    if body[0] in (0, 9) and body[2:3] == b"\0" and body[1] >= 128:
         assert format >= 9
-        cursor = Cursor(body[3:])
-        identities = cursor.read("Identities")
+        cursor, head = Cursor(body[3:]), body[1]
+        identities = cursor.read("Identities") if head == 128 else read_short_identities(head, cursor)
         body = body[:1] + cursor.data[cursor.at :]
     cursor = Cursor(body)
     kind, content = cursor.read("PartBody")
@@ -25,6 +40,9 @@ def read_body(body, is_of_store, format):
     if kind == "Changes":
         if identities:
             content["identities"] = identities
+        if head & 64:
+            defaults = Cursor(bytes(6)).read("PartConditions")
+            content["terms"] = defaults | {"reads": cursor.read("[Read]")}
         content |= cursor.read("Earlier") if cursor.has_more() else {"after": []}
         if content["after"]:
             content["losses_seen"] = cursor.read("LossesSeen")

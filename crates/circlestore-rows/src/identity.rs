@@ -4,6 +4,8 @@
 //! to another row while a write is on its way, so each key has a [`Born`], and a change names the one that its author saw.
 //! Conflicts, deleted rows and rejected writes keep an [`Identity`] for the same purpose.
 
+mod short_form;
+
 use circlestore_protocol::{Position, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -225,12 +227,23 @@ pub struct Identities {
 }
 
 impl Identities {
-    /// What comes before them in the bytes of a part or a draft. No earlier one starts so, since this is a zero that is
+    /// What comes before them in a draft, and in a part unless they have a [`short_form`]. No earlier one starts so, since this is a zero that is
     /// spelt too long.
     pub(crate) const MARK: &[u8] = &[0x80, 0];
 
     pub(crate) fn is_empty(&self) -> bool {
-        *self == Self::default()
+        self.changes.0.is_empty() && self.are_only_of_changes()
+    }
+
+    fn are_only_of_changes(&self) -> bool {
+        let Self {
+            changes: _,
+            meant,
+            handovers,
+            present,
+            predates_them,
+        } = self;
+        meant.0.is_empty() && handovers.0.is_empty() && present.is_empty() && !predates_them
     }
 
     pub(crate) fn are_short(&self) -> bool {

@@ -121,6 +121,62 @@ pub struct Additions {
     pub missed_copies: Vec<u32>,
 }
 
+// Every part is asked these several times. Comparing with a default would call `memcmp` for each empty list, and
+// that is slow for the address that such a list has.
+impl PartConditions {
+    fn go_beyond_reads(&self) -> bool {
+        let Self {
+            reads: _,
+            strict: false,
+            purpose: WritePurpose::Edit,
+            needs_rows: false,
+            rewrites_seen: 0,
+            restates: false,
+            given_back: None,
+            undisputed: None,
+            restated_by,
+            correction: None,
+            lost_deletes: None,
+            additions,
+        } = self
+        else {
+            return true;
+        };
+        !(restated_by.is_empty() && additions.is_empty())
+    }
+}
+
+impl Additions {
+    fn is_empty(&self) -> bool {
+        let Self {
+            expected,
+            implied,
+            meant,
+            rekeyed,
+            handovers,
+            carried_over,
+            seen,
+            after_loss,
+            missed_copies,
+        } = self;
+        expected.is_empty()
+            && implied.is_empty()
+            && meant.is_empty()
+            && rekeyed.is_empty()
+            && handovers.is_empty()
+            && carried_over.is_empty()
+            && seen.is_empty()
+            && after_loss.is_empty()
+            && missed_copies.is_empty()
+    }
+}
+
+impl AfterLoss {
+    fn is_empty(&self) -> bool {
+        matches!(self, Self { stands_for: None, keeps_missed_deletes: false, copied_files } if copied_files.is_empty())
+    }
+}
+
 /// What a part says about writes that a restored log or a reset has lost.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AfterLoss {
@@ -154,6 +210,10 @@ pub struct Handovers {
 }
 
 impl Handovers {
+    fn is_empty(&self) -> bool {
+        self.rows.is_empty() && self.children_seen.is_empty()
+    }
+
     /// How many children of those keys its author saw and left alone.
     pub fn count_children_seen(&self) -> usize {
         self.children_seen.len()
@@ -430,14 +490,20 @@ impl OpenedPart {
     /// assert_eq!(OpenedPart::decode(&part.encode()), Ok(part));
     /// ```
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(128);
-        if !self.identities.is_empty() {
-            bytes.extend(Identities::MARK);
-            bytes = pack(bytes, &self.identities);
-        }
+        let has_earlier = !self.after.is_empty() || self.withdrawn_for.is_some();
+        let has_more_than_reads = self.terms.go_beyond_reads();
+        let has_terms = has_more_than_reads || !self.terms.reads.is_empty();
+        let has_only_reads = has_terms && !has_more_than_reads && !has_earlier;
+        let mut bytes = match self.identities.in_short(has_only_reads) {
+            Some(bytes) if has_only_reads => {
+                return pack(bytes, &(&self.changes, &self.terms.reads));
+            }
+            Some(bytes) => bytes,
+            None if self.identities.is_empty() => Vec::with_capacity(128),
+            None => pack(Identities::MARK.to_vec(), &self.identities),
+        };
         bytes = pack(bytes, &self.changes);
-        let has_terms = self.terms != PartConditions::default();
-        if has_terms || !self.after.is_empty() || self.withdrawn_for.is_some() {
+        if has_terms || has_earlier {
             bytes = pack(bytes, &(&self.after, self.withdrawn_for));
         }
         if !self.after.is_empty() {
@@ -497,7 +563,7 @@ impl OpenedPart {
     }
 
     pub(crate) fn tells_of_a_loss(&self) -> bool {
-        self.terms.additions.after_loss != AfterLoss::default()
+        !self.terms.additions.after_loss.is_empty()
     }
 
     /// How many conflicts a restore has readers handle without carrying them.
@@ -506,11 +572,11 @@ impl OpenedPart {
     }
 
     pub(crate) fn has_handovers(&self) -> bool {
-        self.terms.additions.handovers != Handovers::default()
+        !self.terms.additions.handovers.is_empty()
     }
 
     pub(crate) fn has_additions(&self) -> bool {
-        self.terms.additions != Additions::default()
+        !self.terms.additions.is_empty()
     }
 
     /// Parses bytes from a peer. They must be the part's own encoding, with column numbers of 32 bits,
@@ -530,16 +596,21 @@ impl OpenedPart {
     }
 
     fn parse(mut bytes: &[u8]) -> Result<Self, BadPart> {
-        let mut identities = Identities::default();
-        if let Some(rest) = bytes.strip_prefix(Identities::MARK) {
-            bytes = rest;
-            identities = take(&mut bytes)?;
-        }
+        let (identities, has_only_reads) = match bytes.strip_prefix(Identities::MARK) {
+            Some(rest) => {
+                bytes = rest;
+                (take(&mut bytes)?, false)
+            }
+            None => Identities::take_short(&mut bytes)?.unwrap_or_default(),
+        };
         let mut part = Self {
             identities,
             changes: take(&mut bytes)?,
             ..Self::default()
         };
+        if has_only_reads {
+            part.terms.reads = take(&mut bytes)?;
+        }
         if !bytes.is_empty() {
             (part.after, part.withdrawn_for) = take(&mut bytes)?;
         }
@@ -697,7 +768,7 @@ impl OpenedPart {
     }
 }
 
-fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, BadPart> {
+pub(crate) fn take<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T, BadPart> {
     let (value, rest) = postcard::take_from_bytes(bytes).map_err(|_| BadPart)?;
     *bytes = rest;
     Ok(value)

@@ -59,3 +59,40 @@ fn digest_in(format: StoreFormat) -> String {
     assert_eq!(device.conflicts(), conflicts);
     device.rows.digest(Audience::Store).unwrap().to_string()
 }
+
+#[test]
+fn an_ordinary_write_spends_few_bytes_on_identities() {
+    let (mut device, _) = crate::device::larkspur(&[]);
+    device.write("INSERT INTO patient (mrn, name) VALUES ('2', 'Bo')");
+    let visit = |mrn| {
+        format!(
+            "INSERT INTO visit (patient, starts_at) SELECT id, '' FROM patient WHERE mrn = '{mrn}'"
+        )
+    };
+    // The app chose the first patient's key, and the library the second's.
+    for (sql, start, length) in [
+        ("UPDATE patient SET name = '' WHERE mrn = '2'", "8200", 2),
+        ("UPDATE patient SET name = '' WHERE mrn = '1'", "8300", 10),
+        (&visit(2), "8600000201", 5),
+        (&visit(1), "8600010201", 13),
+        (&format!("{0}; {0}", visit(2)), "960002000201", 6),
+        // It leaves out the defaults around its reads.
+        ("UPDATE visit SET carer = 'c'", "c300", 10 - 7),
+    ] {
+        let part = device
+            .draft(sql)
+            .unwrap()
+            .parts
+            .remove(&Audience::Store)
+            .unwrap();
+        let bytes = part.encode();
+        assert!(
+            HEXLOWER.encode(&bytes).starts_with(start),
+            "{sql}: {bytes:x?}"
+        );
+        assert_eq!(OpenedPart::decode(&bytes).as_ref(), Ok(&part));
+        let identities = Default::default();
+        let without = OpenedPart { identities, ..part }.encode();
+        assert_eq!(bytes.len() - without.len(), length, "{sql}");
+    }
+}
