@@ -6,11 +6,14 @@
 //! of 16 bits, and lanes are added. A plain XOR or sum of 32-byte hashes would let a writer, who
 //! chooses rows, craft two states with one digest.
 
+mod lanes;
+
 use std::collections::BTreeMap;
 
 use circlestore_protocol::{Audience, Hash, map_batches_on_a_few_cores};
 use rusqlite::{Connection, OptionalExtension};
 
+use self::lanes::{ElementHash, LANES, Lanes};
 use super::{
     catalog::Catalog,
     conflicts,
@@ -28,9 +31,6 @@ use crate::{
     value::{Row, pack},
 };
 
-const LANES: usize = 1024;
-type Lanes = [u16; LANES];
-
 /// As many as fit in a page of 4 kB beside the lanes.
 const MOST_PENDING: usize = 56;
 /// In memory so many gather, which is worth several cores' while.
@@ -44,7 +44,7 @@ type Stored = [u8; STORED_SIZE];
 /// The table's name, for a scrub.
 pub(crate) const DIGESTS: &str = "circlestore__digests";
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 enum Sign {
     Plus = 1,
     Minus = 2,
@@ -57,7 +57,7 @@ enum Sign {
 #[derive(Default)]
 pub(crate) struct Sum {
     lanes: Option<Box<Lanes>>,
-    pending: Vec<(Sign, [u8; blake3::OUT_LEN])>,
+    pending: Vec<(Sign, ElementHash)>,
 }
 
 impl Sum {
@@ -119,7 +119,7 @@ impl Sum {
     /// Adds the pending elements to the lanes.
     fn settle(&mut self) -> &mut Lanes {
         let lanes = self.lanes.get_or_insert_with(|| Box::new([0; LANES]));
-        let pending = std::mem::take(&mut self.pending);
+        let pending = net(std::mem::take(&mut self.pending));
         let shares = match pending.len() < MOST_GATHERED / 4 {
             true => vec![expand(pending)],
             false => map_batches_on_a_few_cores(pending, |share| vec![expand(share)]),
@@ -167,19 +167,25 @@ impl Sum {
 }
 
 /// The lanes of these elements alone.
-fn expand(elements: Vec<(Sign, [u8; blake3::OUT_LEN])>) -> Lanes {
-    let (mut lanes, mut bytes) = ([0_u16; LANES], [0; size_of::<Lanes>()]);
+fn expand(elements: Vec<(Sign, ElementHash)>) -> Lanes {
+    let sum = |sign| lanes::sum(elements.iter().filter(|it| it.0 == sign).map(|it| &it.1));
+    let (added, taken) = (sum(Sign::Plus), sum(Sign::Minus));
+    std::array::from_fn(|lane| added[lane].wrapping_sub(taken[lane]))
+}
+
+/// Leaves out each element that is both added and taken away, as a row's is between two of its updates.
+fn net(mut elements: Vec<(Sign, ElementHash)>) -> Vec<(Sign, ElementHash)> {
+    elements.sort_unstable_by_key(|it| it.1.first_chunk().copied().map(u64::from_le_bytes));
+    let mut left = Vec::<(Sign, ElementHash)>::with_capacity(elements.len());
     for (sign, hash) in elements {
-        let mut expansion = blake3::Hasher::new_keyed(&hash).finalize_xof();
-        expansion.fill(&mut bytes);
-        let terms = bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes);
-        let pairs = lanes.iter_mut().zip(terms);
-        match sign {
-            Sign::Plus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_add(term)),
-            Sign::Minus => pairs.for_each(|(lane, term)| *lane = lane.wrapping_sub(term)),
+        if left
+            .pop_if(|last| last.0 != sign && last.1 == hash)
+            .is_none()
+        {
+            left.push((sign, hash));
         }
     }
-    lanes
+    left
 }
 
 /// Leaves out what equals the column's default, so that adding a column changes no row's element.
