@@ -161,10 +161,7 @@ impl Folding<'_> {
         spanning: bool,
         behind: bool,
     ) -> Confirmed<'_> {
-        let tables = Tables::new(
-            self.tables.connection(),
-            self.tables.catalog().at(origin.position),
-        );
+        let tables = self.tables.at(origin.position);
         let fold = Fold {
             tables,
             position: origin.position,

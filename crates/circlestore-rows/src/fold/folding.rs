@@ -10,8 +10,8 @@ use crate::{
     Entropy, NewConflicts, Result,
     schema::TableId,
     state::{
-        changes::Changes, digest::Digests, feed::FeedRecorder, tables::Tables,
-        value_lifetimes::ValueLifetimes,
+        changes::Changes, digest::Digests, feed::FeedRecorder, formats::KnownFormats,
+        tables::Tables, value_lifetimes::ValueLifetimes,
     },
 };
 
@@ -39,7 +39,7 @@ impl<'a> Folding<'a> {
         state: &'a mut FoldState,
     ) -> Self {
         Self {
-            tables,
+            tables: tables.knowing(&state.formats),
             entropy,
             digests,
             changes,
@@ -56,6 +56,7 @@ impl<'a> Folding<'a> {
 #[derive(Default)]
 pub(crate) struct FoldState {
     pub(crate) feed: FeedRecorder,
+    pub(crate) formats: KnownFormats,
     replays: Replays,
     lives: ValueLifetimes,
     new_conflicts: Vec<NewConflicts>,
@@ -119,6 +120,7 @@ impl FoldState {
     /// Forgets what belonged to the last transaction.
     pub(crate) fn end_transaction(&mut self) {
         self.replays = Replays::default();
+        self.formats.forget();
         self.new_conflicts.clear();
         self.erased.clear();
         self.feed.discard();

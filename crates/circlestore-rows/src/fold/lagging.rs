@@ -19,7 +19,6 @@ use crate::{
         position_at,
         reference_history::{self, ReferenceHistory},
         sql,
-        tables::Tables,
     },
 };
 
@@ -275,10 +274,7 @@ impl Folding<'_> {
             .first()
             .is_some_and(|&first| first <= until)
         {
-            let tables = Tables::new(
-                self.tables.connection(),
-                self.tables.catalog().at(replay.position),
-            );
+            let tables = self.tables.at(replay.position);
             let draw_up = || Agenda::new(tables, &*self.lives, circle, replay.position);
             let agenda = agenda
                 .take()

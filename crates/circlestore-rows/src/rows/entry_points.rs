@@ -106,6 +106,7 @@ impl Rows {
     /// Says which format the store has from each position on, in order, beginning at
     /// [`Position::START`]. Tentative writes must be undone, since they go by the last.
     pub fn set_formats(&self, formats: &[(Position, StoreFormat)]) -> Result<()> {
+        self.fold.formats.forget();
         formats::record(&self.connection, formats)
     }
 

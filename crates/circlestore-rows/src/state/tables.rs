@@ -7,6 +7,7 @@ use rusqlite::{Connection, OptionalExtension, ToSql, config::DbConfig, params_fr
 
 use super::{
     catalog::Catalog,
+    formats::KnownFormats,
     statements::{ReferenceStatements, Statements},
 };
 use crate::{
@@ -21,6 +22,8 @@ use crate::{
 pub(crate) struct Tables<'a> {
     connection: &'a Connection,
     catalog: &'a Catalog,
+    /// Without it, each question about a format is a query.
+    formats: Option<&'a KnownFormats>,
 }
 
 impl<'a> Tables<'a> {
@@ -28,7 +31,20 @@ impl<'a> Tables<'a> {
         Self {
             connection,
             catalog,
+            formats: None,
         }
+    }
+
+    /// The same, inside a transaction that remembers the store's formats there.
+    pub(crate) fn knowing(self, formats: &'a KnownFormats) -> Self {
+        let formats = Some(formats);
+        Self { formats, ..self }
+    }
+
+    /// Those that hold a circle which stands at `position`.
+    pub(crate) fn at(self, position: Position) -> Self {
+        let catalog = self.catalog.at(position);
+        Self { catalog, ..self }
     }
 
     pub(crate) fn connection(&self) -> &'a Connection {
@@ -41,7 +57,19 @@ impl<'a> Tables<'a> {
 
     /// The store's format at a position. At `LATEST` it is the newest.
     pub(crate) fn format_at(&self, position: Position) -> Result<StoreFormat> {
-        super::formats::format_at(self.connection, position)
+        match self.formats {
+            Some(known) => known.at(self.connection, position),
+            None => KnownFormats::default().at(self.connection, position),
+        }
+    }
+
+    /// False if the store is known to have been founded after the last format in which keys got holders.
+    pub(crate) fn may_have_holders(&self) -> Result<bool> {
+        let first = (self
+            .formats
+            .map(|it| it.at(self.connection, Position::START)))
+        .transpose()?;
+        Ok(first.is_none_or(|it| !it.rules().rows_have_identities))
     }
 
     /// The rules by which the entry at a position is judged.

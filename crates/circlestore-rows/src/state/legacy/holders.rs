@@ -144,6 +144,9 @@ impl Tables<'_> {
 
     /// The write that a part must name to reach the confirmed row with this key, if it must name any.
     pub(crate) fn passed_by(&self, audience: Audience, key: &Key) -> Result<Option<WriteId>> {
+        if !self.may_have_holders()? {
+            return Ok(None);
+        }
         let holder = self.holder(audience, key.into())?;
         Ok(holder.filter(Holder::has_passed).map(|it| it.passed_by))
     }
