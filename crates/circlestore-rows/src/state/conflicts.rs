@@ -378,7 +378,7 @@ pub(crate) fn record(
         return Ok(Default::default());
     }
     // A migration records its conflicts a slice at a time.
-    let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore_conflicts WHERE audience = ? AND position = ?";
+    let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore_conflicts WHERE audience = +? AND position = +?";
     let place = (audience.to_string(), origin.position.0.cast_signed());
     let first: u32 = connection
         .prepare_cached(next)?
@@ -440,7 +440,7 @@ pub(crate) fn take_back_names(
     digest: &mut Sum,
 ) -> Result<()> {
     let mut select = tables.connection().prepare(
-        "SELECT DISTINCT position FROM circlestore_conflicts WHERE audience = ? AND position > ?",
+        "SELECT DISTINCT position FROM circlestore_conflicts WHERE audience = +? AND position > ?",
     )?;
     let place = (audience.to_string(), super::sql(kept));
     let positions = select.query_map(place, |row| super::position_at(row, 0))?;
@@ -501,7 +501,7 @@ pub(crate) fn scan(
     mut visit: impl FnMut(Row),
 ) -> Result<()> {
     let mut select =
-        connection.prepare("SELECT * FROM circlestore_conflicts WHERE audience = ?")?;
+        connection.prepare("SELECT * FROM circlestore_conflicts WHERE audience = +?")?;
     select
         .query_and_then([audience.to_string()], read_row)?
         .try_for_each(|row| row.map(&mut visit))
@@ -513,7 +513,7 @@ pub(crate) fn write_at(
     position: Position,
 ) -> Result<Option<WriteId>> {
     let select =
-        "SELECT write FROM circlestore_conflicts WHERE audience = ? AND position = ? LIMIT 1";
+        "SELECT write FROM circlestore_conflicts WHERE audience = +? AND position = +? LIMIT 1";
     let mut select = connection.prepare_cached(select)?;
     let mut found = select.query_map((audience.to_string(), super::sql(position)), |row| {
         row.get::<_, String>(0)
@@ -527,7 +527,7 @@ pub(crate) fn position_of(
     write: WriteId,
 ) -> Result<Option<Position>> {
     let select =
-        "SELECT position FROM circlestore_conflicts WHERE audience = ? AND write = ? LIMIT 1";
+        "SELECT position FROM circlestore_conflicts WHERE audience = +? AND write = +? LIMIT 1";
     let mut select = connection.prepare_cached(select)?;
     let mut found = select.query_map((audience.to_string(), write.to_string()), |row| {
         super::position_at(row, 0)
@@ -541,7 +541,7 @@ pub(crate) fn position_of_set_aside(
     circle: Audience,
     delete: Origin,
 ) -> Result<Option<Position>> {
-    let select = "SELECT position FROM circlestore_conflicts WHERE audience = ? AND write = ? AND author = ? AND position >= ? \
+    let select = "SELECT position FROM circlestore_conflicts WHERE audience = +? AND write = +? AND author = +? AND position >= ? \
                   AND error = 'ParentDeleted' ORDER BY position LIMIT 1";
     let Origin {
         position,

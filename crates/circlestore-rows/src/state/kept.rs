@@ -90,7 +90,7 @@ impl Tables<'_> {
         ordinals: &Range<u32>,
     ) -> Result<Vec<Kept>> {
         let select = "SELECT * FROM circlestore_conflicts \
-                      WHERE audience = ? AND position = ? AND ordinal >= ? AND ordinal < ? ORDER BY ordinal";
+                      WHERE audience = +? AND position = +? AND ordinal >= ? AND ordinal < ? ORDER BY ordinal";
         let parameters = (
             audience.to_string(),
             sql(position),

@@ -118,7 +118,7 @@ impl Lost<'_> {
     ) -> Result<Option<&'static str>> {
         let mut select = self.0.prepare_cached(
             "SELECT loss FROM circlestore__lost INDEXED BY circlestore__lost_by_write \
-             WHERE audience = ? AND device = ? AND write = ? AND position BETWEEN ? AND ?",
+             WHERE audience = +? AND device = +? AND write = +? AND position BETWEEN ? AND ?",
         )?;
         let params = (
             audience.to_string(),
@@ -159,8 +159,8 @@ impl Lost<'_> {
         window: u64,
     ) -> Result<LossPoint> {
         let select = "SELECT position, length FROM circlestore__lost INDEXED BY circlestore__lost_by_length \
-            WHERE audience = ?1 AND length <= ( \
-              SELECT length FROM circlestore__lost WHERE audience = ?1 AND position <= ?2 ORDER BY position DESC LIMIT 1 \
+            WHERE audience = +?1 AND length <= ( \
+              SELECT length FROM circlestore__lost WHERE audience = +?1 AND position <= ?2 ORDER BY position DESC LIMIT 1 \
             ) - ?3 ORDER BY length DESC, position DESC LIMIT 1";
         let params = (audience.to_string(), sql(reached), sql_length(window));
         match self
@@ -216,7 +216,7 @@ impl Lost<'_> {
     /// The link for everything up to `through`, worked out from the records.
     pub(crate) fn link_at(&self, audience: Audience, through: Position) -> Result<LossLink> {
         let mut select = self.0.prepare_cached(
-            "SELECT * FROM circlestore__lost WHERE audience = ? AND position <= ? ORDER BY position",
+            "SELECT * FROM circlestore__lost WHERE audience = +? AND position <= ? ORDER BY position",
         )?;
         let mut link = self.ends(audience)?.start;
         let mut rows = select.query((audience.to_string(), sql(through)))?;
@@ -322,7 +322,7 @@ impl<'a> Losses<'a> {
     ) -> Result<Vec<(Position, WriteId, &'static str)>> {
         let mut select = self.tables.connection().prepare_cached(
             "SELECT position, write, loss FROM circlestore__lost INDEXED BY circlestore__lost_by_write \
-             WHERE audience = ? AND device = ? AND position BETWEEN ? AND ?",
+             WHERE audience = +? AND device = +? AND position BETWEEN ? AND ?",
         )?;
         let (first, last) = (sql(*within.start()), sql(*within.end()));
         let mut rows = select.query((audience.to_string(), device.0, first, last))?;
@@ -373,7 +373,7 @@ impl<'a> Losses<'a> {
         }
         let mut select = self.tables.connection().prepare_cached(
             "SELECT position FROM circlestore__lost INDEXED BY circlestore__lost_by_length \
-             WHERE audience = ? AND length >= ? ORDER BY length, position LIMIT 1",
+             WHERE audience = +? AND length >= ? ORDER BY length, position LIMIT 1",
         )?;
         let length = sql_length(
             start
@@ -402,7 +402,7 @@ impl<'a> Losses<'a> {
                     ..ends
                 },
             )?;
-            let delete = "DELETE FROM circlestore__lost WHERE audience = ? AND position <= ?";
+            let delete = "DELETE FROM circlestore__lost WHERE audience = +? AND position <= ?";
             self.tables
                 .connection()
                 .execute(delete, (audience.to_string(), sql(forgotten.position)))?;

@@ -1,5 +1,8 @@
 //! What a device keeps in SQLite: the schema, the app's rows, conflicts, the reference history and
 //! digests.
+//!
+//! A statement on a table with a partial index compares with `+?`. With a bare parameter, SQLite would compile it again
+//! for each value.
 
 pub(crate) mod born;
 pub(crate) mod catalog;

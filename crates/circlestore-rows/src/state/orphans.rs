@@ -37,8 +37,8 @@ impl Tables<'_> {
         position: Position,
     ) -> Result<Vec<String>> {
         let mut select = self.connection().prepare_cached(
-            "SELECT parents, ordinal FROM circlestore_conflicts WHERE audience = ?1 AND position = ?2 AND parents NOT NULL
-             UNION ALL SELECT parents, ordinal FROM circlestore_parents WHERE audience = ?1 AND position = ?2 ORDER BY ordinal",
+            "SELECT parents, ordinal FROM circlestore_conflicts WHERE audience = +?1 AND position = +?2 AND parents NOT NULL
+             UNION ALL SELECT parents, ordinal FROM circlestore_parents WHERE audience = +?1 AND position = +?2 ORDER BY ordinal",
         )?;
         let lists = select.query_map((audience.to_string(), sql(position)), |row| row.get(0))?;
         Ok(lists.collect::<Result<_, _>>()?)

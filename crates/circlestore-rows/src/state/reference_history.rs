@@ -155,9 +155,9 @@ impl ReferenceHistory<'_> {
     ) -> Result<()> {
         let mut head = self.head()?;
         // A migration records its deletes and its drops one after the other.
-        let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore__reference_history WHERE position = ?";
+        let next = "SELECT coalesce(max(ordinal) + 1, 0) FROM circlestore__reference_history WHERE position = +?";
         let first: i64 = match head.position == position {
-            true => self.0.query_one(next, [sql(position)], |row| row.get(0))?,
+            true => (self.0.prepare_cached(next)?).query_one([sql(position)], |row| row.get(0))?,
             false => 0,
         };
         for (ordinal, page) in (first..).zip(pages) {

@@ -17,7 +17,7 @@ use crate::{Result, value::Row};
 
 impl Tables<'_> {
     pub(crate) fn has_conflicts_at(&self, audience: Audience, position: Position) -> Result<bool> {
-        let select = "SELECT 1 FROM circlestore_conflicts WHERE audience = ? AND position = ?";
+        let select = "SELECT 1 FROM circlestore_conflicts WHERE audience = +? AND position = +?";
         Ok(self
             .connection()
             .prepare_cached(select)?
@@ -31,7 +31,7 @@ impl Tables<'_> {
         position: Position,
     ) -> Result<Vec<Row>> {
         let delete =
-            "DELETE FROM circlestore_conflicts WHERE audience = ? AND position = ? RETURNING *";
+            "DELETE FROM circlestore_conflicts WHERE audience = +? AND position = +? RETURNING *";
         let mut delete = self.connection().prepare_cached(delete)?;
         delete
             .query_and_then((audience.to_string(), sql(position)), read_row)?
@@ -46,7 +46,7 @@ impl Tables<'_> {
         position: Position,
         ordinals: &BTreeSet<u32>,
     ) -> Result<Vec<Row>> {
-        let delete = "DELETE FROM circlestore_conflicts WHERE audience = ? AND position = ? AND ordinal = ? RETURNING *";
+        let delete = "DELETE FROM circlestore_conflicts WHERE audience = +? AND position = +? AND ordinal = +? RETURNING *";
         let (mut delete, mut taken) = (self.connection().prepare_cached(delete)?, Vec::new());
         for ordinal in ordinals {
             for row in

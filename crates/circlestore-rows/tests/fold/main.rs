@@ -3,6 +3,7 @@
 mod capture;
 mod changed_columns;
 mod checkpoints;
+mod compilations;
 mod costs;
 mod counters;
 mod delete_actions;

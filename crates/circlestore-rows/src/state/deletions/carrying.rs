@@ -17,7 +17,7 @@ pub(super) const MISSHAPEN: Error = Error::BadCheckpoint("a record of a deleted 
 /// after which to begin, and the last position.
 pub(crate) fn select_changed(audience: Audience, from: Option<Position>) -> String {
     format!(
-        "SELECT {COLUMNS} FROM {} WHERE audience = ?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
+        "SELECT {COLUMNS} FROM {} WHERE audience = +?1 AND (position, ordinal) > (?2, ?3) AND position <= ?4 \
          AND changed > {} ORDER BY position, ordinal",
         table_for(audience),
         from.map_or(-1, sql)

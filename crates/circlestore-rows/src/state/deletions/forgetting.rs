@@ -61,7 +61,7 @@ impl Tables<'_> {
 
     fn writes_kept_from(&self, audience: Audience, through: Position) -> Result<Vec<Position>> {
         let select = format!(
-            "SELECT position FROM {} WHERE audience = ? AND ordinal = 0 AND kept_from <= ? ORDER BY kept_from",
+            "SELECT position FROM {} WHERE audience = +? AND ordinal = 0 AND kept_from <= ? ORDER BY kept_from",
             table_for(audience)
         );
         let mut select = self.connection().prepare_cached(&select)?;
@@ -248,7 +248,7 @@ pub(crate) fn expired(
             let audience = audience_at(row, 0)?;
             let expired = |(through, for_ms): (i64, i64)| -> Result<Expired> {
                 let mut older = connection.prepare_cached(&format!(
-                    "SELECT coalesce(max(kept_from), ?) FROM {table} WHERE ordinal = 0 AND audience = ? AND noted_at < ?"
+                    "SELECT coalesce(max(kept_from), ?) FROM {table} WHERE ordinal = 0 AND audience = +? AND noted_at < ?"
                 ))?;
                 let bound = (
                     through,

@@ -64,7 +64,7 @@ struct Taken<'a> {
 impl<'a> Tables<'a> {
     pub(crate) fn has_rows_set_aside(&self, audience: Audience) -> Result<bool> {
         let select =
-            "SELECT 1 FROM circlestore_conflicts WHERE audience = ? AND error = 'ParentDeleted'";
+            "SELECT 1 FROM circlestore_conflicts WHERE audience = +? AND error = 'ParentDeleted'";
         Ok((self.connection().prepare_cached(select)?).exists([audience.to_string()])?)
     }
 
@@ -105,7 +105,7 @@ impl<'a> Tables<'a> {
         now: Position,
     ) -> Result<BTreeMap<(Position, u32), usize>> {
         let mut select = self.connection().prepare_cached(
-            "SELECT DISTINCT position FROM circlestore_conflicts WHERE audience = ? AND error = 'ParentDeleted'",
+            "SELECT DISTINCT position FROM circlestore_conflicts WHERE audience = +? AND error = 'ParentDeleted'",
         )?;
         let mut places = BTreeMap::new();
         for at in select.query_map([audience.to_string()], |row| position_at(row, 0))? {

@@ -195,7 +195,6 @@ impl Filing<'_> {
     }
 
     fn next_ordinal(&self, position: Position) -> Result<u32> {
-        // With bare parameters SQLite would compile it again for each value, because of the partial indexes.
         let select = format!(
             "SELECT coalesce(max(ordinal) + 1, 0) FROM {} WHERE audience = +? AND position = +?",
             table_for(self.audience)
@@ -231,7 +230,7 @@ impl Filing<'_> {
     fn remove(&mut self, record: &Record) -> Result<()> {
         self.digest.remove_deleted(record);
         let delete = format!(
-            "DELETE FROM {} WHERE audience = ? AND position = ? AND ordinal = ?",
+            "DELETE FROM {} WHERE audience = +? AND position = +? AND ordinal = +?",
             table_for(self.audience)
         );
         (self.tables.connection().prepare_cached(&delete)?).execute(record.place())?;
@@ -350,7 +349,7 @@ impl<'a> Tables<'a> {
     /// All the audience's records that meet an SQL condition, in order.
     pub(crate) fn records_where(&self, audience: Audience, condition: &str) -> Records<'a> {
         let select = format!(
-            "SELECT {COLUMNS} FROM {} WHERE audience = ? AND (position, ordinal) >= (?, ?) \
+            "SELECT {COLUMNS} FROM {} WHERE audience = +? AND (position, ordinal) >= (?, ?) \
              AND (position, ordinal) <= (?, ?) AND ({condition}) ORDER BY position, ordinal LIMIT 1",
             table_for(audience)
         );
@@ -371,7 +370,7 @@ impl<'a> Tables<'a> {
         is_undoing: bool,
     ) -> Result<()> {
         let update = format!(
-            "UPDATE {} SET is_undoing = ? WHERE audience = ? AND position = ? AND ordinal >= ? AND ordinal < ?",
+            "UPDATE {} SET is_undoing = ? WHERE audience = +? AND position = +? AND ordinal >= ? AND ordinal < ?",
             table_for(audience)
         );
         self.connection().prepare_cached(&update)?.execute((
@@ -403,9 +402,9 @@ pub(crate) fn find(
     write: WriteId,
 ) -> Result<Option<(Position, BTreeSet<Audience>)>> {
     let mut select = connection.prepare_cached(&format!(
-        "SELECT position, audience FROM {OF_THE_STORE} WHERE ordinal = 0 AND write = ?1
-         UNION SELECT position, audience FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = ?1
-         UNION SELECT position, audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted'
+        "SELECT position, audience FROM {OF_THE_STORE} WHERE ordinal = 0 AND write = +?1
+         UNION SELECT position, audience FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = +?1
+         UNION SELECT position, audience FROM circlestore_conflicts WHERE write = +?1 AND error = 'ParentDeleted'
          ORDER BY position",
     ))?;
     let read = |row: &rusqlite::Row<'_>| Ok((position_at(row, 0)?, audience_at(row, 1)?));
@@ -423,8 +422,8 @@ pub(crate) fn circles_reached_by(
     write: WriteId,
 ) -> Result<BTreeSet<Audience>> {
     let mut select = connection.prepare_cached(&format!(
-        "SELECT audience FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = ?1
-         UNION SELECT audience FROM circlestore_conflicts WHERE write = ?1 AND error = 'ParentDeleted' AND audience <> 'store'",
+        "SELECT audience FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = +?1
+         UNION SELECT audience FROM circlestore_conflicts WHERE write = +?1 AND error = 'ParentDeleted' AND audience <> 'store'",
     ))?;
     select
         .query_and_then([write.to_string()], |row| audience_at(row, 0))?
@@ -438,8 +437,8 @@ pub(crate) fn has_reached(
     write: WriteId,
 ) -> Result<bool> {
     let mut select = connection.prepare_cached(&format!(
-        "SELECT 1 FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = ?1 AND audience = ?2
-         UNION ALL SELECT 1 FROM circlestore_conflicts WHERE write = ?1 AND audience = ?2 AND error = 'ParentDeleted'",
+        "SELECT 1 FROM {OF_CIRCLES} WHERE ordinal = 0 AND write = +?1 AND audience = +?2
+         UNION ALL SELECT 1 FROM circlestore_conflicts WHERE write = +?1 AND audience = +?2 AND error = 'ParentDeleted'",
     ))?;
     Ok(select.exists((write.to_string(), circle.to_string()))?)
 }

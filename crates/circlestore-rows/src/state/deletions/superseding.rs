@@ -32,7 +32,7 @@ pub(crate) struct Cleared {
 impl Cleared {
     fn of(tables: Tables<'_>, record: &Record) -> Result<Self> {
         let mut select = tables.connection().prepare_cached(&format!(
-            "SELECT cleared FROM {} WHERE audience = ? AND position = ? AND ordinal = ?",
+            "SELECT cleared FROM {} WHERE audience = +? AND position = +? AND ordinal = +?",
             table_for(record.audience)
         ))?;
         let bytes: Option<Vec<u8>> = select.query_one(record.place(), |row| row.get(0))?;
@@ -48,7 +48,7 @@ impl Cleared {
     /// Marks the record, unless an undecided undo has used it up. Returns whether it did.
     pub(crate) fn store(&self, tables: Tables<'_>) -> Result<bool> {
         let mut update = tables.connection().prepare_cached(&format!(
-            "UPDATE {} SET cleared = ? WHERE audience = ? AND position = ? AND ordinal = ? AND NOT is_undoing",
+            "UPDATE {} SET cleared = ? WHERE audience = +? AND position = +? AND ordinal = +? AND NOT is_undoing",
             table_for(self.audience)
         ))?;
         let bytes = (!self.columns.is_empty()).then(|| pack(Vec::new(), &self.columns));
@@ -163,7 +163,7 @@ impl Tables<'_> {
         most: usize,
     ) -> Result<Vec<Record>> {
         let mut select = self.connection().prepare_cached(&format!(
-            "SELECT {COLUMNS} FROM {} WHERE audience = ? AND change = 'update' AND content BETWEEN ? AND ? \
+            "SELECT {COLUMNS} FROM {} WHERE audience = +? AND change = 'update' AND content BETWEEN ? AND ? \
              AND is_state AND +position < ?",
             table_for(audience)
         ))?;

@@ -144,7 +144,7 @@ impl Filing<'_> {
         }
         // An earlier library noted a missed delete as that of the whole row.
         let is_set_aside = "SELECT 1 FROM circlestore_conflicts \
-            WHERE audience = ? AND error = 'ParentDeleted' AND position < ? AND content = ?";
+            WHERE audience = +? AND error = 'ParentDeleted' AND position < ? AND content = +?";
         let row = (self.audience.to_string(), sql(position), &record.content);
         if record.kind == Kind::Delete
             && (tables.connection().prepare_cached(is_set_aside)?).exists(row)?
