@@ -162,13 +162,14 @@ fn undo_on(world: &mut World, phone: usize, write: &str) -> Checked {
                         .iter()
                         .filter(|it| it.name == row.table)
                         .flat_map(|table| table.columns.iter().map(move |it| (table, it)));
-                    // The log does not have a reference that the device itself has set since.
+                    // An undo leaves a reference that has been set since. The log lacks those that the device itself has set.
                     let is_set_since = |column: &str| {
-                        undecided.iter().any(|[audience, table, content, name]| {
-                            (audience, table, &**name)
-                                == (&row.audience.to_string(), &row.table, column)
-                                && row.has_key_of(content)
-                        })
+                        expected.is_assigned_after(position, &row, column)
+                            || undecided.iter().any(|[audience, table, content, name]| {
+                                (audience, table, &**name)
+                                    == (&row.audience.to_string(), &row.table, column)
+                                    && row.has_key_of(content)
+                            })
                     };
                     let references = references.map(|(table, it)| {
                         table.is_in_a_reference(it)

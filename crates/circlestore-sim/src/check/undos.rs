@@ -269,6 +269,18 @@ impl Expected {
         before.is_some() && before != after || self.records.has_missed.contains(&(at, audience))
     }
 
+    /// Whether a write after `position` has set this reference of a row. If its parent was gone, that has left it NULL.
+    pub fn is_assigned_after(&self, position: u64, row: &ModelRow, column: &str) -> bool {
+        self.records
+            .assigned
+            .iter()
+            .any(|(at, audience, table, id, name)| {
+                *at > position
+                    && (*audience, table, &**name) == (row.audience, &row.table, column)
+                    && row.has_key_of(&serde_json::json!({ "id": id.to_json() }).to_string())
+            })
+    }
+
     /// The row that a record is about, and its table, as they are at a position.
     fn row_of(
         &self,
