@@ -176,8 +176,26 @@ fn altered_types() -> BTreeSet<String> {
         .collect()
 }
 
+/// A definition without what is left of its visibilities, or the modules in its paths. Moving a type changes those, and no byte.
+fn wherever_it_is(text: &str) -> String {
+    let ends_a_visibility = |word: &&str| {
+        let module = word
+            .strip_prefix("crate::")
+            .and_then(|it| it.strip_suffix(')'));
+        module.is_some_and(|it| !it.contains(char::is_uppercase))
+    };
+    let words = Vec::from_iter(text.split(' ').filter(|it| !ends_a_visibility(it)));
+    let text = words.join(" ").replace("(pub ", "(");
+    let is_in_a_module = |it: char| it.is_lowercase() || it == '_';
+    let parts = text.split_inclusive("::").map(|part| {
+        (part.strip_suffix("::")).map_or(part, |it| it.trim_end_matches(is_in_a_module))
+    });
+    parts.collect()
+}
+
 /// Whether a type is as it was, but for new variants or skipped fields at its end.
 fn only_adds(then: &str, now: &str) -> bool {
+    let (then, now) = (&*wherever_it_is(then), &*wherever_it_is(now));
     let added = (then.strip_suffix(" }")).and_then(|it| now.strip_prefix(it)?.strip_prefix(", "));
     let is_an_enum = words(then).find(|it| ["struct", "enum"].contains(it)) == Some("enum");
     let are_skipped = |it: &str| it.matches(": ").count() == it.matches("#[serde(skip)]").count();

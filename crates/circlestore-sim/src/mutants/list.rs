@@ -327,7 +327,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit("circlestore-protocol/src/roster/wraps.rs", "self.store.maker_of(code).is_some_and(is_member)", "true"),
     ]},
     Mutant { name: "new-keys-stay-in-their-circles", breaks: Secrecy, edits: &[
-        edit("circlestore-protocol/src/roster/user.rs", ".find(|span| span.until.is_none_or(|until| period.from < until))", ".last()"),
+        edit("circlestore-protocol/src/roster/user.rs", "self.span_at(period.from.max(self.first_joined()))", "self.span_at(period.from.max(self.span.from))"),
     ]},
     Mutant { name: "a-queued-add-trusts-new-keys", breaks: Secrecy, edits: &[
         edit("circlestore/src/sync/send/plan/causes.rs", "me, item.made_at)", "me, item.made_at.max(Rosters::NOW))"),
