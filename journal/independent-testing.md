@@ -81,7 +81,7 @@ Three of the four were in `reinstate`, which the simulation's main story never c
 **Changed tests.** The first tester read the removed and altered lines of about 150 files of tests, checkers and CI scripts. The rewritten models of rows were read only where they replace older checks.
 A full relay's test no longer bounded connections that make no request, and a new test does. These are still looser than they were:
 
-- No check compares a conflict's `parents` between devices. Three counts of conflicts ignore `MissedCopy`.
+- Three counts of conflicts ignore `MissedCopy`.
 - `retired_keys` accepts a write that is not confirmed in place in each of its cases. `changed_columns` measures a circle's checkpoint only with keys from `uuid7()`, and the form of its blocks only in format 8.
 - The simulation excuses a revoked device's keys with no time limit if the revocation ended a paper key, or left a circle with no member. It does not compare a circle's conflicts on a device whose undo of them is undecided.
 - It accepts the error `Suspended` in any story in which a paper key has been senior.
@@ -91,3 +91,45 @@ A full relay's test no longer bounded connections that make no request, and a ne
 **Arguments that no design avoids a bug.** Those of [a lost log](what-a-lost-log-must-cost.md#what-no-design-avoids) hold. The one on verdicts covers only a write that no reporting device had read.
 So does the one that a lost write shares its files, since its audience can decrypt it anyway.
 The others show a choice between costs, and their bugs stay listed. A spanning write could stay whole if outsiders kept its sealed parts, and `SELECT *` could fail by name on a table that has lost a column.
+
+## The last losses, and the work on speed
+
+One tester, a model that wrote none of the product, attacked these on the real programs. Most were tried on their branches, before they were merged.
+
+| part | tried | finds | open |
+| --- | --- | --- | --- |
+| senior paper keys | 2 histories | 1: one admin could revoke another whom two had appointed | |
+| migrations that give a parent's key to another row | 28 migrations | 2, both rebuilds: notes joined another patient | |
+| checksums in the write-ahead log, and converting old folders | 6 runs with kills and size limits, 150 damaged logs | 1: a log that was cut inside its header | an emptied log, in P72 |
+| rowid ranges | 10 inserts | 0 | |
+| taking a replacement code back | 24 histories | 0 | |
+| retiring | 21 generated histories, 25 scenes | 1 loss, 1 leak, 2 wrong answers, 2 smaller | after a lost log, if no survivor has the file or read the retirement |
+| shared messages, and the scheduler | 3 runs with 12 to 72 followers whose sockets were searched for later writes; 90 devices that return at once | 0 | |
+| the faster fold and loader | 6 generated schemas, with kills and size limits | 0 | |
+| folding while a circle loads | 10 histories | 0 | |
+
+**Retiring had the worst finds.** A relay that lost its log, together with the one device that had an archive, lost rows that the backup and every phone had had. And a later member could read a dropped column from an archive.
+Generated histories found neither. Both came from asking what else now holds the only copy, and what else must erase.
+
+**The promise check,** always with `--strict`:
+
+| code | servers | writes | faults of servers, of devices | result |
+| --- | --- | --- | --- | --- |
+| bf281660 | cluster | 2,278 | 20, 272 | P45's exception arose for one write. P153 failed by the check's own answer, which was older than senior keys. |
+| 64c7d378, `--storm` | embedded | 882 | 6, 140 | P22 failed by the model, which took a row for its return by a move. The mended model finds nothing. |
+| retiring's branch | embedded | 486 | 4, 94 | Nothing was broken. |
+| placement's branch, `--redirects` | six relays | 899 | 14, 193 | P45's exception arose for one write. At least 33 connections were sent to another relay. |
+| 181cac41 with the scheduler, the fold, the loader and folding during loads, `--storm` | cluster | 650 | 16, 187 | P45's exception arose 14 times, for copied devices. Nothing else was broken. |
+
+The check has about 50 devices, so its `--storm` is one of migrations and churn, and overloads no relay.
+
+**Not attacked:** a circle of over 512 members, zones, redirects over TLS or in a browser, and the slower heartbeats. Nor were retiring's feed, SDK calls and wrong clocks, the Python guard, the PostgreSQL copy, or the fixes to `voided restore`, to undos after a reset and to what a revoked device keeps.
+
+**Weakened promises.** Format 9 had added exceptions to seven. Those to P9, P48, P52, P56 and P111 follow from erasing deleted rows on time, keeping keys until proof, and senior keys. P20 is whole again, and P60's is narrower.
+One is a bug, and is open: only the relay stops an admin from reinstating a device in a circle that has gone on. A new exception to P132 was proposed and refused, since it would have erased a write's last copy on a guess.
+
+**Seed 2136.** A disk's snapshot was taken during a recovery, so it held that recovery's reports. It was put back unnoticed, under the same number of stops, and the relay believed a report that its device had long outgrown.
+An old `restart --from` then named rows that no device had. Nothing was erased, but no restart could end that.
+
+**Changed tests.** The changes of 22cd8443, dbb7db92 and bf281660 are as strict. The last runs its test on a quiet disk, and changes neither the test nor its deadline.
+The scheduler's lowest rank is now served once in 16 turns, where its test had required 4. The simulation's thief may also find the author's own content of a write that lost with a move.
