@@ -105,17 +105,21 @@ impl Rosters {
                 && circle.has_sent_every_key(store, author)
                 && has_keys(id)
         };
-        let circles = self.circles_of_holders(&provisional.ended, Self::NOW);
+        let circles = BTreeSet::from_iter(self.circles_of_holders(&provisional.ended, Self::NOW));
         !circles.into_iter().all(is_shown) || self.may_be_by_a_thief(&provisional)
     }
 
-    /// The circles that the users of these devices and paper keys were in at a position.
-    fn circles_of_holders(&self, holders: &[DeviceId], position: Position) -> BTreeSet<CircleId> {
+    /// The circles that the users of these devices and paper keys were in at a position, each user's once.
+    fn circles_of_holders(
+        &self,
+        holders: &[DeviceId],
+        position: Position,
+    ) -> impl Iterator<Item = CircleId> {
         let owners = holders.iter().filter_map(|it| self.store.principal(*it));
-        let owners = BTreeSet::from_iter(owners.map(|it| it.user)).into_iter();
+        let mut seen = BTreeSet::new();
         owners
-            .flat_map(|it| self.circles_of(it, position))
-            .collect()
+            .filter(move |it| seen.insert(it.user))
+            .flat_map(move |it| self.circles_of(it.user, position))
     }
 
     /// Whether a user on whom a circle relies has ended her own paper key. The phone that stays may be a thief's, so
@@ -131,11 +135,12 @@ impl Rosters {
 
     /// Whether the devices of the provisional revocation at a position must still keep their keys.
     pub fn awaits_keys(&self, revocation: Position, old: Position) -> bool {
+        // A relay asks this for each of thousands of devices that one revocation has ended, so it stops at the first proof.
         self.store.provisional_at(revocation).is_some_and(|it| {
             let before = Position(revocation.0.saturating_sub(1));
-            let mut circles = self.circles_of_holders(&it.ended, before).into_iter();
+            let mut circles = self.circles_of_holders(&it.ended, before);
             let awaits = |id| self.circles[&id].awaits_keys_since(&self.store, revocation, old);
-            !self.store.may_yet_return(revocation).is_empty()
+            self.store.may_yet_return(revocation).next().is_some()
                 && (circles.any(awaits) || revocation > old && self.may_be_by_a_thief(it))
         })
     }

@@ -59,13 +59,16 @@ impl StoreRoster {
     /// The devices and paper keys that taking a revocation back would restore now. A later revocation of their user
     /// must be taken back first, and the devices that she has had by a replacement code must be revoked.
     pub fn reinstated_by(&self, revocation: Position) -> Vec<DeviceId> {
-        let mut ended = self.ended_at(revocation, |until| until == revocation);
+        let mut ended = Vec::from_iter(self.ended_at(revocation, |until| until == revocation));
         ended.retain(|it| !self.has_live_replacement(*it));
         ended
     }
 
     /// The same, once all that has been done.
-    pub(in crate::roster) fn may_yet_return(&self, revocation: Position) -> Vec<DeviceId> {
+    pub(in crate::roster) fn may_yet_return(
+        &self,
+        revocation: Position,
+    ) -> impl Iterator<Item = DeviceId> {
         self.ended_at(revocation, |until| self.provisional_at(until).is_some())
     }
 
@@ -91,7 +94,7 @@ impl StoreRoster {
         );
         let is_later = |(user, from)| returning.get(&user).is_some_and(|it| *it < from);
         let all = self.provisional_revocations().map(|(at, _)| at);
-        all.filter(|at| (self.may_yet_return(*at).into_iter().filter_map(span_of)).any(is_later))
+        all.filter(|at| (self.may_yet_return(*at).filter_map(span_of)).any(is_later))
             .collect()
     }
 
@@ -101,8 +104,8 @@ impl StoreRoster {
         &self,
         revocation: Position,
         return_from: impl Fn(Position) -> bool,
-    ) -> Vec<DeviceId> {
-        let may_return = |id: &DeviceId| {
+    ) -> impl Iterator<Item = DeviceId> {
+        let may_return = move |id: &DeviceId| {
             self.principal(*id).is_some_and(|it| {
                 let span = (self.user(it.user))
                     .filter(|user| user.interlude_at(it.span.from).is_none())
@@ -114,14 +117,14 @@ impl StoreRoster {
         };
         let ended = self.provisional_at(revocation).map(|it| &it.ended[..]);
         let ended = ended.unwrap_or_default().iter().copied();
-        ended.filter(may_return).collect()
+        ended.filter(may_return)
     }
 
     /// Whether a user may take a revocation back, with a second admin's consent if it had that.
     pub fn may_reinstate(&self, user: UserId, revocation: Position) -> Result<(), Rejection> {
         let restored = self.reinstated_by(revocation);
         let is_replaced = |id: &DeviceId| self.has_live_replacement(*id);
-        if restored.is_empty() && self.may_yet_return(revocation).iter().any(is_replaced) {
+        if restored.is_empty() && self.may_yet_return(revocation).any(|id| is_replaced(&id)) {
             return Err(Rejection::KeysChanged);
         }
         let open = (self.provisional_at(revocation))
@@ -266,7 +269,7 @@ impl StoreRoster {
                 user.regain_rights(lost, position);
             }
         }
-        if self.may_yet_return(revocation).is_empty() {
+        if self.may_yet_return(revocation).next().is_none() {
             self.settle(revocation);
         }
         for &id in &restored {
