@@ -27,7 +27,7 @@ TICKS = os.sysconf("SC_CLK_TCK")
 PERIOD_S = 0.25
 # Fewer apps than this, opened within seconds of each other, are no crowd.
 CROWD = 100
-GAUGES = "catch_up_bytes_per_second", "sessions_behind"
+GAUGES = "catch_up_window_bytes", "sessions_behind"
 
 
 @dataclass
@@ -109,8 +109,8 @@ def print_usage(watch: Watch, start: float, end: float) -> None:
         cores = [(last.spent[role, it] - first.spent[role, it]) / seconds for it in ("user", "kernel", "disk", "queued")]
         print(f" {role}", *(f"{it:.2f}" for it in cores))
     levels = [[value for at, name, value in watch.gauges if name == it and start <= at <= end] or [0] for it in GAUGES]
-    print(f" loopback {(last.loopback - first.loopback) / 1e6:.0f} MB; a relay's median catch-up rate "
-          f"{median(levels[0]) / 1e6:.0f} MB/s, behind {median(levels[1]):.0f}")
+    print(f" loopback {(last.loopback - first.loopback) / 1e6:.0f} MB; a relay's median catch-up window "
+          f"{median(levels[0]) / 1e6:.0f} MB, behind {median(levels[1]):.0f}")
 
 
 def crowds(history: Any) -> list[list[tuple[Any, Any]]]:

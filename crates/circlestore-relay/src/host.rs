@@ -4,9 +4,6 @@ use std::time::Duration;
 
 use futures_util::future::BoxFuture;
 
-/// A relay that stays crowded still lets new work in this often.
-const LONGEST_COURTESY: Duration = Duration::from_millis(100);
-
 /// Time, tasks and randomness: Tokio's for a real relay, and a simulation's for a stepped one.
 pub trait Host: Send + Sync + 'static {
     /// The time since some fixed moment. It never goes backwards.
@@ -37,6 +34,16 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
+    /// How long work has lately waited for the sessions' threads.
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
+    }
+
+    /// Runs a job that only computes, on other threads than the sessions' if it has any.
+    fn run_aside(&self, job: Box<dyn FnOnce() + Send>) {
+        job();
+    }
+
     /// Lets a thread that is waiting for this one's core have it. The kernel would leave it waiting
     /// for milliseconds.
     fn offer_core(&self) {}
@@ -50,13 +57,21 @@ impl dyn Host {
         self.sleep_until(self.now() + duration)
     }
 
-    /// Lets the sessions that are ready run first. Yielding alone lets only some dozens go.
-    pub(crate) async fn let_others_run(&self) {
-        let latest = self.now() + LONGEST_COURTESY;
-        tokio::task::yield_now().await;
-        self.let_crowd_pass(latest).await;
+    /// Does some computing away from the sessions' threads. Nothing is returned if the relay is stopping.
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Option<T> {
+        let (tell, told) = tokio::sync::oneshot::channel();
+        self.run_aside(Box::new(move || {
+            if !tell.is_closed() {
+                let _ = tell.send(job());
+            }
+        }));
+        told.await.ok()
     }
 
+    /// Lets the sessions that are ready run first. Yielding alone lets only some dozens go.
     pub(crate) async fn let_crowd_pass(&self, latest: Duration) {
         while self.is_crowded() && self.now() < latest {
             tokio::task::yield_now().await;

@@ -38,6 +38,7 @@ mod open_stores;
 mod rates;
 pub mod record;
 mod routing;
+mod scheduler;
 pub mod sequencer;
 mod server;
 mod session;

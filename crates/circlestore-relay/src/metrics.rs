@@ -42,7 +42,8 @@ pub(crate) struct Metrics {
     pub direct_blocks: Counter,
     pub early_blocks: Counter,
     pub sessions_behind: Gauge,
-    pub catch_up_bytes_per_second: Gauge,
+    pub sessions_waiting: Gauge,
+    pub catch_up_window_bytes: Gauge,
     pub advised_loads: Counter,
     pub queueing_seconds: Histogram,
     pub offers: Counter,
@@ -164,10 +165,15 @@ impl Metrics {
                 "early_blocks",
                 "Blocks sent to a circle's readers ahead of the round",
             ),
-            catch_up_bytes_per_second: new(
+            sessions_waiting: new(
                 r,
-                "catch_up_bytes_per_second",
-                "The most that is sent, in all, to devices that are catching up",
+                "sessions_waiting",
+                "Connections that are waiting for a turn",
+            ),
+            catch_up_window_bytes: new(
+                r,
+                "catch_up_window_bytes",
+                "The most that may be on its way, in all, to devices that are catching up",
             ),
             sessions_behind: new(
                 r,

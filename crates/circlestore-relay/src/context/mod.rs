@@ -11,16 +11,16 @@ use std::{
 use circlestore_protocol::{StoreId, codec::digest};
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::sync::Semaphore;
 
 pub(crate) use self::closed_stores::{ClosedStore, ClosedStores};
 use self::{chunk_cache::ChunkCache, page_cache::PageCache, restricted::RestrictedStores};
 use crate::{
     Alarm, Host, Limits,
     engine::{Engine, EngineError},
-    limits::{CatchUpRate, ConcurrencyLimit, QueueOrder, ReadLane, ReadQueue},
+    limits::{ReadLane, ReadQueue},
     metrics::Metrics,
     routing::Router,
+    scheduler::Scheduler,
 };
 
 mod chunk_cache;
@@ -28,16 +28,6 @@ mod closed_stores;
 pub(crate) mod kept_uploads;
 pub(crate) mod page_cache;
 mod restricted;
-
-/// How many sessions on each thread may send a page of catch-up before live sessions run again.
-/// That gives those that are catching up about two thirds of the time.
-const PAGES_A_ROUND: usize = 8;
-
-/// How many sessions on each thread may verify their entries in that time, while it is crowded.
-const WRITERS_A_ROUND: usize = 16;
-
-/// One in so many of the sessions' threads may be passing on a large write at one moment.
-const THREADS_A_LARGE_WRITE: usize = 4;
 
 pub(crate) struct RelayContext {
     engine: Arc<dyn Engine>,
@@ -52,10 +42,7 @@ pub(crate) struct RelayContext {
     subscribers: Gauge,
     chunk_cache_url: OnceLock<String>,
     reads: ReadQueue,
-    catching_up: ConcurrencyLimit,
-    catch_up_rate: CatchUpRate,
-    verifying: ConcurrencyLimit,
-    passing_on: Semaphore,
+    scheduler: Arc<Scheduler>,
     alarms: Mutex<BTreeMap<StoreId, Alarm>>,
     restricted: RestrictedStores,
     draining: AtomicBool,
@@ -70,18 +57,16 @@ impl RelayContext {
         host: Arc<dyn Host>,
         limits: Limits,
     ) -> Self {
-        let pages_at_once = PAGES_A_ROUND * host.session_threads();
-        let writers_at_once = WRITERS_A_ROUND * host.session_threads();
-        let fragments_at_once = host.session_threads().div_ceil(THREADS_A_LARGE_WRITE);
+        let metrics = Metrics::new(limits.metrics_name_users);
         let reads = ReadQueue::new(limits.backlog_reads);
         Self {
-            catch_up_rate: CatchUpRate::new(limits.catch_up_bytes_per_second),
+            scheduler: Scheduler::start(host.clone(), &limits, &metrics),
             term: crate::record::prefix(&digest("term", &(host.nonce(), host.unix_ms())).0),
             uploads: Default::default(),
             engine,
             router,
             host,
-            metrics: Metrics::new(limits.metrics_name_users),
+            metrics,
             limits,
             chunks: ChunkCache::default(),
             pages: PageCache::default(),
@@ -89,9 +74,6 @@ impl RelayContext {
             subscribers: Gauge::default(),
             chunk_cache_url: OnceLock::new(),
             reads,
-            catching_up: ConcurrencyLimit::new(pages_at_once, QueueOrder::OldestFirst),
-            verifying: ConcurrencyLimit::new(writers_at_once, QueueOrder::OldestFirst),
-            passing_on: Semaphore::new(fragments_at_once),
             alarms: Mutex::default(),
             restricted: RestrictedStores::default(),
             draining: AtomicBool::new(false),
@@ -152,17 +134,8 @@ impl RelayContext {
         &self.reads
     }
 
-    pub fn catching_up(&self) -> &ConcurrencyLimit {
-        &self.catching_up
-    }
-
-    pub fn catch_up_rate(&self) -> &CatchUpRate {
-        &self.catch_up_rate
-    }
-
-    /// The places for sending a fragment of a large write to the store.
-    pub fn passing_on(&self) -> &Semaphore {
-        &self.passing_on
+    pub fn scheduler(&self) -> &Scheduler {
+        &self.scheduler
     }
 
     /// Makes a read from the engine when its turn comes.
@@ -172,14 +145,6 @@ impl RelayContext {
         read: impl Future<Output = Result<T, EngineError>>,
     ) -> Result<T, EngineError> {
         self.reads.turn(lane).await.read(&*self.host, read).await
-    }
-
-    /// In a burst thousands of sessions have signatures to verify. If all of them were runnable,
-    /// the fan-out and its heartbeats would wait seconds for the thread.
-    pub async fn await_turn_to_verify(&self) {
-        if self.host.is_crowded() {
-            self.verifying.pass(tokio::task::yield_now()).await;
-        }
     }
 
     /// Records that a store has been stopped.

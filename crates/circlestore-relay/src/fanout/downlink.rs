@@ -1,7 +1,7 @@
 //! The way to one device, with its flow control. A session's two halves and its store's fan-out
 //! all share it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{Position, codec::encode, message::ToDevice};
@@ -9,7 +9,10 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::{DelaySample, Line, window::Window};
-use crate::limits::BacklogRank;
+use crate::scheduler::{Claim, Class, Flight};
+
+/// Twice as many pieces as the largest window has.
+const MOST_FLIGHTS: usize = 128;
 
 pub(crate) struct Downlink {
     line: Arc<dyn Line>,
@@ -23,10 +26,12 @@ struct FlowState {
     /// Whether the relay is reading from the device. If it is not, it would wait in vain for an
     /// acknowledgement, so data is neither counted nor held back.
     is_reading: bool,
-    /// Whether the session has been level with the log. Until then its delay comes from its own
-    /// backlog, and a slower fan-out would not shorten it.
-    has_arrived: bool,
-    rank: BacklogRank,
+    claim: Claim,
+    /// The catching up that the scheduler counts as on its way, each with the first probe that covers it.
+    flights: VecDeque<(u64, Flight)>,
+    sent_at: Duration,
+    /// The offers that it has been made since it was last live.
+    loads: u32,
     /// The device has said that its outbox waits until it has read this far.
     outbox_waits_for: Position,
 }
@@ -36,12 +41,10 @@ impl Downlink {
         let state = FlowState {
             window: Window::new(window_bytes, now),
             is_reading: false,
-            has_arrived: false,
-            rank: BacklogRank {
-                holds_up_writes: false,
-                cursor: Position::START,
-                connected_at: std::cmp::Reverse(now),
-            },
+            claim: Claim::new(Class::Greeting, now),
+            flights: VecDeque::new(),
+            sent_at: now,
+            loads: 0,
             outbox_waits_for: Position::START,
         };
         Self {
@@ -64,8 +67,29 @@ impl Downlink {
         self.changed.notify_one();
     }
 
-    pub fn set_arrived(&self, has_arrived: bool) {
-        self.state.lock().has_arrived = has_arrived;
+    pub fn set_class(&self, class: Class) {
+        let state = &mut *self.state.lock();
+        state.claim.class = class;
+        if class == Class::Live {
+            state.claim.is_loading = false;
+            state.loads = 0;
+        }
+    }
+
+    /// Its device has been offered checkpoints.
+    pub fn note_load(&self) {
+        let loads = &mut self.state.lock().loads;
+        *loads = loads.saturating_add(1);
+    }
+
+    /// How many offers it has been made since it was last live.
+    pub fn loads(&self) -> u32 {
+        self.state.lock().loads
+    }
+
+    /// It stays so until it is live.
+    pub fn set_loading(&self) {
+        self.state.lock().claim.is_loading = true;
     }
 
     pub fn start_small(&self) {
@@ -75,30 +99,30 @@ impl Downlink {
     /// The device has been sent the store's writes up to here.
     pub fn set_cursor(&self, cursor: Position) {
         let mut state = self.state.lock();
-        state.rank.cursor = cursor;
-        state.rank.holds_up_writes &= cursor < state.outbox_waits_for;
+        state.claim.cursor = cursor;
+        state.claim.holds_up_writes &= cursor < state.outbox_waits_for;
     }
 
     /// The device's outbox waits until it has read up to `head`.
     pub fn note_outbox_waits(&self, head: Position) {
         let mut state = self.state.lock();
         state.outbox_waits_for = head;
-        if !std::mem::replace(&mut state.rank.holds_up_writes, true) {
+        if !std::mem::replace(&mut state.claim.holds_up_writes, true) {
             self.promoted.notify_one();
         }
     }
 
     /// The device has sent an entry, so its outbox waits no longer.
     pub fn note_outbox_moves(&self) {
-        self.state.lock().rank.holds_up_writes = false;
+        self.state.lock().claim.holds_up_writes = false;
     }
 
-    /// Its place among those that are catching up.
-    pub fn rank(&self) -> BacklogRank {
-        self.state.lock().rank
+    /// What its place in the scheduler's order depends on.
+    pub fn claim(&self) -> Claim {
+        self.state.lock().claim
     }
 
-    /// Ends when that may have risen, although nothing has been sent.
+    /// Ends when that place may have risen, although nothing has been sent.
     pub async fn promoted(&self) {
         self.promoted.notified().await;
     }
@@ -131,11 +155,42 @@ impl Downlink {
 
     /// Counts data, and returns the encoded probe that must follow it, if one is due.
     pub fn note_sent(&self, bytes: usize, now: Duration) -> Option<Bytes> {
-        let FlowState {
-            window, is_reading, ..
-        } = &mut *self.state.lock();
-        let probe = is_reading.then(|| window.note_sent(bytes, now))??;
+        let state = &mut *self.state.lock();
+        if bytes > 0 {
+            state.sent_at = now;
+        }
+        let probe = (state.is_reading).then(|| state.window.note_sent(bytes, now))??;
         Some(encode(&ToDevice::Probe(probe)).into())
+    }
+
+    /// When data was last sent.
+    pub fn sent_at(&self) -> Duration {
+        self.state.lock().sent_at
+    }
+
+    /// Keeps the name of the data that was last sent, until the device acknowledges that.
+    pub fn keep_flight(&self, flight: Flight) {
+        let state = &mut *self.state.lock();
+        // A device that acknowledges nothing must not cost memory. The scheduler soon forgets them too.
+        if state.flights.len() == MOST_FLIGHTS {
+            state.flights.pop_front();
+        }
+        state.flights.push_back((state.window.sent(), flight));
+    }
+
+    /// Those that this probe covers.
+    pub fn take_flights(&self, probe: u64) -> Vec<Flight> {
+        let flights = &mut self.state.lock().flights;
+        let covered = std::iter::from_fn(|| flights.pop_front_if(|(end, _)| *end <= probe));
+        let covered = covered.map(|(_, flight)| flight).collect();
+        if flights.is_empty() {
+            flights.shrink_to_fit();
+        }
+        covered
+    }
+
+    pub fn note_unread(&self, time: Duration) {
+        self.state.lock().window.note_unread(time);
     }
 
     /// A probe for all that has been sent, unless nobody would read its acknowledgement.
@@ -154,12 +209,19 @@ impl Downlink {
         self.state.lock().window.note_received(bytes);
     }
 
-    /// Returns the delay, if it says anything about the pace of the fan-out.
-    pub fn acknowledge(&self, probe: u64, busy: Duration, now: Duration) -> Option<DelaySample> {
+    /// Returns the delay, if it says anything about the pace of the fan-out. Until a session is live, its delay
+    /// comes from its own backlog.
+    pub fn acknowledge(
+        &self,
+        probe: u64,
+        busy: Duration,
+        late: Duration,
+        now: Duration,
+    ) -> Option<DelaySample> {
         let state = &mut *self.state.lock();
-        let sample = state.window.acknowledge(probe, busy, now);
+        let sample = state.window.acknowledge(probe, busy, late, now);
         self.changed.notify_one();
-        sample.filter(|_| state.has_arrived)
+        sample.filter(|_| state.claim.class == Class::Live)
     }
 
     /// Ends when there may be more credit than there was.

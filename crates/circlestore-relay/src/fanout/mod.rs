@@ -52,6 +52,9 @@ const TIMER_STEP: Duration = Duration::from_millis(1);
 /// took turns with a storm of handshakes, a group at a time, it would last until the live devices
 /// took the relay for dead.
 const LATE: Duration = Duration::from_millis(150);
+/// While a crowd is catching up on full threads, a round takes this long. A faster one sends the same bytes in more
+/// blocks, and would leave the crowd less than half of the time.
+const UNHURRIED: Duration = Duration::from_millis(250);
 /// How long a group waits for the sessions that earlier groups woke. Requests would otherwise queue
 /// behind thousands.
 const LONGEST_PAUSE: Duration = Duration::from_millis(4);
@@ -112,9 +115,7 @@ impl FanOut {
             .observe(sample.delay.as_secs_f64());
         let now = context.host().now();
         self.schedule.lock().note_delay(sample, now);
-        (context.catch_up_rate()).note_delay(sample.delay, sample.weight, now);
-        (context.metrics().catch_up_bytes_per_second)
-            .set(context.catch_up_rate().bytes_per_second() as i64);
+        context.scheduler().note_delay(sample.delay, sample.weight);
     }
 
     pub fn note_fallen_behind(self: &Arc<Self>) -> FallenBehind {
@@ -136,7 +137,7 @@ impl FanOut {
         let mut groups = self.groups.subscribe();
         let _ = groups.wait_for(|groups| *groups > thread).await;
         let (host, mut changes) = (&self.log.context().host(), self.log.watch_progress());
-        let mut slice_ends = Duration::ZERO;
+        let (mut slice_ends, mut work) = (Duration::ZERO, 0);
         loop {
             let progress = *changes.borrow_and_update();
             self.put_circle_readers_first(progress.head);
@@ -175,7 +176,11 @@ impl FanOut {
                 }
             };
             // It adds no more sessions to a crowd, but it does not leave its share to one either.
-            if host.now() >= slice_ends || (served.woken > 0 && host.is_crowded()) {
+            // A group whose sessions are all busy takes almost no time, and is not worth a pass over the others.
+            work += served.sent + served.woken + 1;
+            let has_had_its_share = work >= schedule::GROUP_SIZE / 2 && host.now() >= slice_ends;
+            if has_had_its_share || (served.woken > 0 && host.is_crowded()) {
+                work = 0;
                 slice_ends = self.let_requests_run(lag).await;
             }
         }
@@ -187,7 +192,11 @@ impl FanOut {
     /// saving writes always have the rest.
     async fn let_requests_run(&self, lag: Duration) -> Duration {
         let host = &self.log.context().host();
-        let began = host.now();
+        let (began, scheduler) = (host.now(), self.log.context().scheduler());
+        if lag < UNHURRIED && scheduler.has_a_crowd_catching_up() && scheduler.is_full() {
+            host.sleep(LONGEST_PAUSE).await;
+            return Duration::ZERO;
+        }
         // The sequencer's threads may be waiting for this core.
         if lag >= TIMER_STEP {
             host.offer_core();

@@ -129,6 +129,11 @@ impl<'a> Subscription<'a> {
         .await;
     }
 
+    /// Says that the session is about to look at the log, and so will see all that the rounds have left to it so far.
+    pub fn clear_work(&self) {
+        self.slot.state.lock().has_work = false;
+    }
+
     /// Takes the session back from the fan-out, as that has left it.
     pub fn resume(&self) -> Option<IdleSession> {
         match self.slot.state.lock().waiting.take()? {

@@ -50,6 +50,8 @@ pub(super) struct Window {
     probes: VecDeque<Probe>,
     /// Bytes from the device since the connection began.
     received: u64,
+    /// How long, in all, the relay has not been reading from the device, because it was busy with a request.
+    unread_for: Duration,
     /// A round trip with nothing queued.
     base_round_trip: Option<Duration>,
     /// Whether data has had to wait since the window last grew.
@@ -62,6 +64,7 @@ struct Probe {
     sent: u64,
     in_flight: u64,
     received: u64,
+    unread_for: Duration,
     at: Duration,
 }
 
@@ -83,6 +86,7 @@ impl Window {
             probed_at: now,
             probes: VecDeque::new(),
             received: 0,
+            unread_for: Duration::ZERO,
             base_round_trip: None,
             was_full: false,
             fitting: VecDeque::new(),
@@ -127,6 +131,16 @@ impl Window {
         self.received += bytes as u64;
     }
 
+    /// The relay has read nothing from the device for this long, so acknowledgements may have been waiting.
+    pub fn note_unread(&mut self, time: Duration) {
+        self.unread_for += time;
+    }
+
+    /// How much data has been sent, which names a probe that is sent now.
+    pub fn sent(&self) -> u64 {
+        self.sent
+    }
+
     /// A probe to send ahead of the first large piece. One behind it would take the piece's time on
     /// a slow link for part of the round trip.
     pub fn probe_ahead_of(&mut self, bytes: usize, now: Duration) -> Option<u64> {
@@ -155,6 +169,7 @@ impl Window {
             sent: self.sent,
             in_flight: self.sent - self.acknowledged,
             received: self.received,
+            unread_for: self.unread_for,
             at: now,
         });
         self.sent
@@ -165,11 +180,13 @@ impl Window {
     }
 
     /// Takes the acknowledgement of a probe, which covers the earlier ones too. `busy` is how long
-    /// the device says that it worked before it could answer.
+    /// the device says that it worked before it could answer, and `late` how long the relay's threads may have taken
+    /// to read the answer.
     pub fn acknowledge(
         &mut self,
         probe: u64,
         busy: Duration,
+        late: Duration,
         now: Duration,
     ) -> Option<DelaySample> {
         let index = self.probes.iter().rposition(|it| it.sent == probe)?;
@@ -182,6 +199,8 @@ impl Window {
         }
         let round_trip = now - probe.at;
         let on_the_link = round_trip.saturating_sub(busy);
+        // The relay's own lateness is only known roughly. So it excuses a delay, and never shows a link to be faster.
+        let late = late + (self.unread_for - probe.unread_for);
         let base = match self.base_round_trip {
             Some(base) if probe.in_flight > PACKET_BYTES.max(self.small_size() as u64) => {
                 base.min(on_the_link)
@@ -190,7 +209,7 @@ impl Window {
             // little takes a while, which must not be counted as distance.
             Some(base) => {
                 let queued = Duration::from_secs_f64(probe.in_flight as f64 / SLOW_LINK);
-                (base.min(on_the_link)).max(on_the_link.saturating_sub(queued))
+                (base.min(on_the_link)).max(on_the_link.saturating_sub(queued + late))
             }
             None => on_the_link,
         };
@@ -199,9 +218,9 @@ impl Window {
         // stops the window from growing large, and no more.
         let is_large = self.size > self.usual_size();
         let taken = if is_large { round_trip } else { on_the_link };
-        self.resize(probe.in_flight, base, taken, now);
+        self.resize(probe.in_flight, base, taken, late, now);
         Some(DelaySample {
-            delay: on_the_link - base,
+            delay: (on_the_link - base).saturating_sub(late),
             weight,
         })
     }
@@ -213,13 +232,20 @@ impl Window {
         self.acknowledged = self.sent;
     }
 
-    fn resize(&mut self, in_flight: u64, base: Duration, round_trip: Duration, now: Duration) {
+    fn resize(
+        &mut self,
+        in_flight: u64,
+        base: Duration,
+        round_trip: Duration,
+        late: Duration,
+        now: Duration,
+    ) {
         // What would have been taken in within the target, at the rate that this took.
         let fitting = in_flight as f64 * (base + target_delay(base)).div_duration_f64(round_trip);
         self.fitting.truncate(MOST_PROBES_JUDGED - 1);
         (self.fitting).retain(|(at, _)| now.saturating_sub(*at) < ROUND_TRIPS_JUDGED * base);
         self.fitting.push_front((now, fitting as usize));
-        if round_trip - base > target_delay(base) {
+        if round_trip - base > target_delay(base) + late {
             let best = self.fitting.iter().map(|(_, size)| *size).max();
             self.size = (best.unwrap_or_default()).clamp(self.small_size() / 2, self.size);
         } else if self.size < self.usual_size() || self.was_full {
@@ -268,7 +294,7 @@ mod tests {
         let (mut link_free_at, mut longest) = (Duration::ZERO, Duration::ZERO);
         for now in (0..60_000).map(Duration::from_millis) {
             while let Some((_, probe)) = answers.pop_front_if(|(at, _)| *at <= now) {
-                window.acknowledge(probe, Duration::ZERO, now);
+                window.acknowledge(probe, Duration::ZERO, Duration::ZERO, now);
             }
             loop {
                 let bytes = window.piece_size() * usize::from(window.is_open(now));
@@ -346,7 +372,7 @@ mod tests {
         };
         for now in (0..60_000).map(Duration::from_millis) {
             while let Some((_, probe)) = answers.pop_front_if(|(at, _)| *at <= now) {
-                window.acknowledge(probe, Duration::ZERO, now);
+                window.acknowledge(probe, Duration::ZERO, Duration::ZERO, now);
             }
             loop {
                 let bytes = 200 * usize::from(window.is_open(now));
@@ -389,9 +415,26 @@ mod tests {
             let probe = window.note_sent(window.piece_size(), now).unwrap();
             let busy = busy * batch.min(1);
             now += busy;
-            window.acknowledge(probe, busy, now);
+            window.acknowledge(probe, busy, Duration::ZERO, now);
         }
         assert!(window.size >= window.first_size);
+    }
+
+    #[test]
+    fn the_relays_own_lateness_shrinks_no_window_and_is_no_delay() {
+        let (second, none) = (Duration::from_secs(1), Duration::ZERO);
+        let size_and_delay = |unread: Duration, late: Duration| {
+            let mut window = Window::new(64 << 10, none);
+            let first = window.probe(none);
+            window.acknowledge(first, none, none, second / 100);
+            let probe = window.note_sent(window.piece_size(), second).unwrap();
+            window.note_unread(unread);
+            let sample = window.acknowledge(probe, none, late, 4 * second).unwrap();
+            (window.size >= window.first_size, sample.delay.is_zero())
+        };
+        assert_eq!(size_and_delay(none, none), (false, false));
+        assert_eq!(size_and_delay(3 * second, none), (true, true));
+        assert_eq!(size_and_delay(second, 2 * second), (true, true));
     }
 
     #[test]
@@ -399,7 +442,7 @@ mod tests {
         let mut window = Window::new(1000, Duration::ZERO);
         window.note_sent(5000, Duration::ZERO);
         for made_up in [0, 4999, u64::MAX] {
-            window.acknowledge(made_up, Duration::MAX, Duration::ZERO);
+            window.acknowledge(made_up, Duration::MAX, Duration::ZERO, Duration::ZERO);
             assert!(!window.is_open(Duration::ZERO));
         }
     }

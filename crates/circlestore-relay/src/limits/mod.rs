@@ -3,9 +3,6 @@
 mod authors;
 mod backlog;
 mod budgets;
-mod catch_up_queue;
-mod catch_up_rate;
-mod concurrency;
 mod downloads;
 mod read_queue;
 mod row_rates;
@@ -20,9 +17,6 @@ pub(crate) use self::{
     authors::AuthorShares,
     backlog::BacklogLimit,
     budgets::{Charge, DailyUsage},
-    catch_up_queue::BacklogRank,
-    catch_up_rate::CatchUpRate,
-    concurrency::{ConcurrencyLimit, QueueOrder},
     downloads::DownloadQuota,
     read_queue::{ReadLane, ReadQueue, ReadTurn},
     row_rates::RowRates,
@@ -34,8 +28,8 @@ pub(crate) use self::{
 /// An admin's budgets and sustained rate are so many times another user's. So are a keeper's for
 /// writes.
 pub(crate) const TRUSTED_SHARES: u64 = 16;
-/// A relay with no more sessions than this holds no backlog back for their sake.
-pub(crate) const FEW_SESSIONS: usize = 32;
+/// A relay with no more sessions than this holds no queued write back for their sake.
+const FEW_SESSIONS: usize = 32;
 /// However many relays share the sending, each live device must fold every store write itself. A phone
 /// keeps up with one in this time, beside the live ones.
 const TIME_TO_FOLD: Duration = Duration::from_millis(1);
@@ -94,9 +88,9 @@ pub struct Limits {
     /// with in benchmarks: without it the relay finds its own pace
     #[cfg_attr(feature = "clap", arg(long, value_name = "N", hide = true))]
     pub blocks_per_second: Option<u64>,
-    /// The same for the bytes a second that go, in all, to devices that are catching up
-    #[cfg_attr(feature = "clap", arg(long, value_name = "N", hide = true))]
-    pub catch_up_bytes_per_second: Option<u64>,
+    /// How much data may at first be on its way, in all, to devices that are catching up. Only tests change this
+    #[cfg_attr(feature = "clap", arg(skip = Self::default().catch_up_window_bytes))]
+    pub catch_up_window_bytes: usize,
     /// How much data a new connection may be sent before its device acknowledges some. From there
     /// each connection finds its own size, so only tests change this
     #[cfg_attr(feature = "clap", arg(skip = Self::default().window_bytes))]
@@ -167,7 +161,7 @@ impl Default for Limits {
             user_write_bytes_per_day: 1 << 30,
             user_folded_rows_per_second: None,
             blocks_per_second: None,
-            catch_up_bytes_per_second: None,
+            catch_up_window_bytes: 16 << 20,
             window_bytes: 64 << 10,
             backlog_reads: 8,
             queued_bytes_per_second: 500_000_000 * cores,

@@ -32,15 +32,12 @@ use super::{
 };
 use crate::{
     Host, Hub,
-    limits::{ConcurrencyLimit, QueueOrder},
+    scheduler::{Claim, Class},
 };
 
 /// Connections that the kernel holds until they are accepted, if its own limit allows: a fleet can
 /// return at once.
 const BACKLOG: u32 = 16_384;
-/// For each thread. A device that has no relay is worse off than one whose block is late, so these
-/// get most of the time.
-const ARRIVALS_A_ROUND: usize = 16;
 /// An evicted connection keeps its file until its task has run. With so many, the listener waits, or a
 /// storm would use up the files that are kept for the engines.
 const MOST_CLOSING: usize = 32;
@@ -73,7 +70,6 @@ pub(super) struct Listener {
     host: Arc<TokioHost>,
     tls: Renewable<Tls>,
     large: LargeMessages,
-    arrivals: ConcurrencyLimit,
     connections: Places,
     sessions: Places,
     pub serving: TaskTracker,
@@ -83,10 +79,6 @@ pub(super) struct Listener {
 impl Listener {
     pub fn new(hub: Arc<Hub>, host: Arc<TokioHost>, tls: Renewable<Tls>) -> Arc<Self> {
         let (large, serving, closing) = Default::default();
-        let arrivals = ConcurrencyLimit::new(
-            ARRIVALS_A_ROUND * host.session_threads(),
-            QueueOrder::NewestFirst,
-        );
         let allowed = hub.context().limits().max_connections;
         let capacity = Capacity::of_this_process(allowed);
         (hub.context().metrics().connection_limit).set(capacity.sessions as i64);
@@ -99,7 +91,6 @@ impl Listener {
             host,
             tls,
             large,
-            arrivals,
             connections: Places::new(capacity.connections),
             sessions: Places::new(capacity.sessions),
             serving,
@@ -163,9 +154,8 @@ impl Listener {
     /// No handshake is spent on a device that gave up while it waited.
     async fn await_turn(&self, stream: &TcpStream, tls: &Tls) -> io::Result<()> {
         stream.readable().await?;
-        self.arrivals
-            .pass(self.hub.context().host().let_others_run())
-            .await;
+        let claim = Claim::new(Class::Handshake, self.host.now());
+        self.hub.context().scheduler().turn(claim).await;
         let has_left = stream.ready(Interest::READABLE).await?.is_read_closed();
         if has_left && tls.acceptor.is_some() {
             Err(io::ErrorKind::ConnectionAborted.into())

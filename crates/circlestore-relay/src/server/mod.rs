@@ -4,6 +4,7 @@ mod capacity;
 mod config;
 mod http;
 mod intake;
+mod lateness;
 mod listener;
 mod mirroring;
 mod names;

@@ -1,11 +1,12 @@
-//! Real time, two sets of threads, and tasks that can all be ended at once.
+//! Real time, three sets of threads, and tasks that can all be ended at once.
 //!
 //! Sessions have threads of their own. Whatever they have to do, the sequencer, the follower and an
 //! engine's leases wait for none of it: a relay that is late with those takes itself for cut off,
-//! and sends all its devices away.
+//! and sends all its devices away. The third set verifies signatures in a burst, and exists only then.
 
 use std::{
     io,
+    sync::Arc,
     time::{Duration, SystemTime},
 };
 
@@ -17,6 +18,7 @@ use tokio::{
     time::Instant,
 };
 
+use super::lateness::Lateness;
 use crate::Host;
 
 /// So many tasks in the queue that all the sessions' threads share mean that each thread's own is
@@ -28,10 +30,12 @@ pub(super) struct TokioHost {
     tasks: Mutex<Tasks>,
     upkeep: Handle,
     pub sessions: Handle,
+    aside: Handle,
+    lateness: Arc<Lateness>,
 }
 
 /// They end, without waiting for anything, when this is dropped.
-pub(super) struct SessionThreads(Option<Runtime>);
+pub(super) struct SessionThreads(Vec<Runtime>);
 
 #[derive(Default)]
 struct Tasks {
@@ -49,15 +53,20 @@ impl TokioHost {
             .enable_all()
             .build()?;
         let sessions = runtime.handle().clone();
-        Ok((
-            Self {
-                started: Instant::now(),
-                tasks: Mutex::default(),
-                upkeep,
-                sessions,
-            },
-            SessionThreads(Some(runtime)),
-        ))
+        let aside = Builder::new_current_thread()
+            .max_blocking_threads(upkeep.metrics().num_workers())
+            .thread_name("verifying")
+            .build()?;
+        let host = Self {
+            started: Instant::now(),
+            tasks: Mutex::default(),
+            upkeep,
+            sessions: sessions.clone(),
+            aside: aside.handle().clone(),
+            lateness: Lateness::new(),
+        };
+        host.spawn(Box::pin(host.lateness.clone().measure(sessions)));
+        Ok((host, SessionThreads(vec![runtime, aside])))
     }
 
     pub fn run_among_sessions(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -87,10 +96,7 @@ impl TokioHost {
 
 impl Drop for SessionThreads {
     fn drop(&mut self) {
-        self.0
-            .take()
-            .into_iter()
-            .for_each(Runtime::shutdown_background);
+        self.0.drain(..).for_each(Runtime::shutdown_background);
     }
 }
 
@@ -123,6 +129,14 @@ impl Host for TokioHost {
 
     fn is_crowded(&self) -> bool {
         self.sessions.metrics().global_queue_depth() > CROWD
+    }
+
+    fn lateness(&self) -> Duration {
+        self.lateness.latest()
+    }
+
+    fn run_aside(&self, job: Box<dyn FnOnce() + Send>) {
+        self.aside.spawn_blocking(job);
     }
 
     fn offer_core(&self) {

@@ -17,7 +17,6 @@ use super::{
     audit,
     history::history,
     offers::{LoadAdvice, next_shortcut, survey},
-    outlet::DataKind,
     replies::{ChunkReply, Lane, Question, Replies},
     rosters::{send_rosters, snapshots_due},
 };
@@ -31,6 +30,7 @@ use crate::{
     host::millis,
     limits::{ReadLane, SessionPlace},
     log::{Progress, StoreLog},
+    scheduler::Class,
     store::Store,
 };
 
@@ -121,6 +121,11 @@ impl Feed {
     /// would otherwise wait while the device downloads and folds what it has missed.
     pub fn answer_first(&mut self) {
         self.standing = Standing::AnsweringFirst;
+        self.weigh_checkpoints_again();
+    }
+
+    /// For a session whose greeting may have made no offer.
+    pub fn weigh_checkpoints_again(&mut self) {
         (self.advice.iter_mut()).for_each(|advice| advice.weigh_all_again());
     }
 
@@ -169,7 +174,6 @@ impl Feed {
         awaited: &Awaited,
         outlet: &mut Outlet<'_>,
     ) -> Result<(), End> {
-        outlet.downlink().set_arrived(false);
         if matches!(self.standing, Standing::AnsweringFirst) {
             let context = &self.log.context();
             Box::pin(
@@ -183,9 +187,10 @@ impl Feed {
         let fan_out = self.fan_out.clone();
         let subscription = fan_out.subscribe(self.reader.user);
         self.check_not_revoked()?;
+        outlet.downlink().set_class(Class::CatchingUp);
+        outlet.end_turn();
         loop {
-            let progress = self.log.progress();
-            if !progress.is_serving {
+            if !self.log.progress().is_serving {
                 return Ok(());
             }
             // A read for a device that is level holds up the new writes that it is waiting for.
@@ -202,11 +207,13 @@ impl Feed {
                 Box::pin(self.answer_questions(question, &mut requests, awaited, outlet)).await?;
                 has_more = true;
             }
-            has_more |= self.send_block(progress, awaited, outlet).await?;
+            has_more |= self.send_block(&subscription, awaited, outlet).await?;
             if let Some(chunk) = requests.next_chunk()? {
                 awaited.raise(chunk.after);
                 if chunk.after <= self.roster {
-                    Box::pin(outlet.send_taking_turns(chunk.message)).await?;
+                    // Chunks are charged to no user's rate: they are sent as they were stored, which costs
+                    // little, and a new device should have them as fast as its network allows.
+                    Box::pin(outlet.send_data(chunk.message)).await?;
                     has_more = true;
                 } else {
                     requests.chunk = Some(chunk);
@@ -252,6 +259,7 @@ impl Feed {
             }
             () = subscription.wait(interest) => {}
         }
+        outlet.end_turn();
         if let Some(IdleSession { cursor, unsent, .. }) = subscription.resume() {
             self.data = cursor;
             self.roster = self.roster.max(cursor.scanned());
@@ -285,6 +293,8 @@ impl Feed {
                 | Question::SurveyGaps(..)
                 | Question::Audit { .. } => Position::START,
             };
+            // The turn comes before the reading, so that nobody holds a page while it waits.
+            outlet.await_credit().await?;
             let answer = self.look_up(&mut question, outlet.lane(ReadLane::Backlog));
             let mut answer = outlet.await_read(answer).await?;
             // With one page for each request, a long history would cost a round trip a page,
@@ -311,9 +321,7 @@ impl Feed {
             let message = encode(&answer);
             answered += 1;
             bytes += message.len();
-            outlet
-                .send_missed(message.into(), DataKind::Backlog)
-                .await?;
+            outlet.send_missed(message.into()).await?;
             if next.is_none() && answered < QUESTIONS_AT_ONCE && bytes < LIVE_PAGE_BYTES {
                 next = requests.next_question();
             }
@@ -366,26 +374,37 @@ impl Feed {
     /// Sends at most one block, and returns whether another may be due at once.
     async fn send_block(
         &mut self,
-        progress: Progress,
+        subscription: &Subscription<'_>,
         awaited: &Awaited,
         outlet: &mut Outlet<'_>,
     ) -> Result<bool, End> {
         let now = self.log.context().host().now();
-        if self.data.scanned() < progress.head && outlet.downlink().credit(now).is_none() {
+        if self.data.scanned() < self.log.progress().head && outlet.downlink().credit(now).is_none()
+        {
             self.fall_behind();
         }
         let credit = outlet.await_credit().await?;
+        // The block has all that was saved while it waited. Otherwise the session would join the line again at once.
+        subscription.clear_work();
+        let progress = self.log.progress();
+        if !progress.is_serving {
+            return Ok(true);
+        }
         let is_level = matches!(self.standing, Standing::Level);
         if !is_level
             && let Some(advice) = &mut self.advice
-            && let Some(least_saving) =
-                advice.should_load(&self.log, self.reader.user, self.data, credit)
+            && let Some(least_saving) = advice.should_load(
+                &self.log,
+                self.reader.user,
+                self.data,
+                credit,
+                outlet.usual_saving(),
+            )
         {
             Box::pin(outlet.advise_loading(least_saving)).await?;
         }
 
-        let most = if is_level { LIVE_PAGE_BYTES } else { credit };
-        let page = self.next_page(progress, most.min(credit), outlet).await?;
+        let page = self.next_page(progress, credit, outlet).await?;
         let (through, may_have_rosters) = (page.through.position, page.may_have_rosters);
         let has_rosters = may_have_rosters && {
             let sending = send_rosters(&self.log, self.reader, &[], self.roster, through, outlet);
@@ -418,14 +437,9 @@ impl Feed {
         if is_due {
             self.data.note_sent(&page, self.log.context().host().now());
             let bytes = page.bytes();
-            let kind = if is_level {
-                DataKind::Urgent
-            } else {
-                DataKind::Backlog
-            };
             for (message, large_write) in page.into_messages() {
                 match large_write {
-                    None => outlet.send_data(message, kind).await?,
+                    None => outlet.send_data(message).await?,
                     Some(write) => Box::pin(outlet.send_large_write(message, write)).await?,
                 }
             }
@@ -434,23 +448,21 @@ impl Feed {
             }
         } else {
             self.data.pass_over(&page);
+            if has_more {
+                outlet.end_turn();
+            }
         }
         if may_have_rosters {
             self.check_not_revoked()?;
         }
 
         if !has_more {
-            if matches!(
-                (self.stream, &self.standing),
-                (Stream::Writes, Standing::Arriving)
-            ) {
-                outlet.downlink().set_arrived(true);
+            if self.stream == Stream::Writes {
+                outlet.downlink().set_class(Class::Live);
             }
             self.standing = Standing::Level;
-        } else if is_level {
+        } else {
             self.fall_behind();
-            // In a burst every session gets here at once.
-            Box::pin(outlet.await_turn()).await?;
         }
         Ok(has_more)
     }
@@ -464,7 +476,7 @@ impl Feed {
             return Ok(());
         }
         if let Some(due) = super::due_changes::changes_due(&self.log, self.reader, false) {
-            (outlet.send_data(encode(&due).into(), DataKind::Urgent)).await?;
+            (outlet.send_data(encode(&due).into())).await?;
         }
         let Some(request) = snapshots_due(&self.log, self.reader) else {
             self.next_request_for_snapshots =
@@ -472,9 +484,7 @@ impl Feed {
             return Ok(());
         };
         self.next_request_for_snapshots = now + context.limits().trim_round();
-        outlet
-            .send_data(encode(&request).into(), DataKind::Urgent)
-            .await
+        outlet.send_data(encode(&request).into()).await
     }
 
     fn fall_behind(&mut self) {

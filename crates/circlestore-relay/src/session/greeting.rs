@@ -55,22 +55,15 @@ pub(super) enum Greeted {
     Done,
 }
 
-/// `encoded` is the greeting as it
+/// The greeting's signature has been checked. `encoded` is the greeting as it
 /// arrived, and is let go once the sender is known to be a live device.
 pub(super) async fn greet(
     stores: &OpenStores,
     mut hello: Box<Hello>,
     encoded: &mut bytes::Bytes,
     opening: Opening,
-    nonce: [u8; 16],
     outlet: &mut Outlet<'_>,
 ) -> Result<Greeted, End> {
-    if !hello.keys.signed(
-        Hello::proof(hello.store, &hello.relay, &nonce),
-        hello.signature,
-    ) {
-        return Err(CloseReason::UnknownDevice.into());
-    }
     if hello
         .terms
         .as_ref()
@@ -151,10 +144,12 @@ pub(super) async fn greet(
     // reach of the tail is advised to load afterwards instead.
     let is_in_reach = log.view().tail.reaches_back_to(hello.data.position);
     let can_wait = is_to_send && is_in_reach && offers::can_replay(log, hello.data.position);
-    let offer = if is_device && !can_wait {
-        if !is_to_send && !is_in_reach {
-            outlet.await_read(log.refresh_trim_points()).await?;
-        }
+    if is_device && !can_wait && !is_to_send && !is_in_reach {
+        outlet.await_read(log.refresh_trim_points()).await?;
+    }
+    // In a crowd a device is advised to load once its turn has come. Meanwhile it can send its writes.
+    let is_put_off = outlet.would_load_late() && offers::can_replay(log, hello.data.position);
+    let offer = if is_device && !can_wait && !is_put_off {
         let least_saving = outlet.take_least_saving();
         outlet
             .await_read(offers::at_hello(
@@ -182,10 +177,14 @@ pub(super) async fn greet(
         outlet.send(&due).await?;
     }
     if let Some(offer) = offer {
+        outlet.downlink().note_load();
         outlet.send(&ToDevice::Offer(offer.into())).await?;
     }
     outlet.set_urgent(false);
     let mut feed = Feed::new(&store, reader, &hello, stream, head.position);
+    if is_put_off {
+        feed.weigh_checkpoints_again();
+    }
     if is_to_send {
         feed.answer_first();
         outlet.downlink().start_small();

@@ -37,7 +37,7 @@ use bytes::Bytes;
 use circlestore_protocol::{
     StoreId, UserId,
     codec::decode,
-    message::{CloseReason, ToDevice, ToRelay, VERSION},
+    message::{CloseReason, Hello, ToDevice, ToRelay, VERSION},
 };
 use futures_util::{Stream, StreamExt, stream::FuturesUnordered};
 
@@ -50,6 +50,7 @@ use crate::{
     Unserved,
     fanout::{Line, Reader},
     open_stores::OpenStores,
+    scheduler::Class,
 };
 
 /// Whose session it is, once that is known. All of a store's revoked devices count as one caller,
@@ -166,10 +167,13 @@ async fn converse(
     }
     let proof = (hello.store, hello.keys, hello.signature, hello.versions);
     let mut opening = Opening::Checked;
+    outlet.await_turn().await?;
+    let signed = Hello::proof(hello.store, &hello.relay, &nonce);
+    if !hello.keys.signed(signed, hello.signature) {
+        return Err(CloseReason::UnknownDevice.into());
+    }
     loop {
-        let greeted = Box::pin(greeting::greet(
-            stores, hello, first, opening, nonce, outlet,
-        ));
+        let greeted = Box::pin(greeting::greet(stores, hello, first, opening, outlet));
         let sequel = match greeted.await? {
             Greeted::Done => return Ok(()),
             Greeted::Live(halves) => {
@@ -209,9 +213,11 @@ async fn converse(
             return Err(CloseReason::BadMessage.into());
         }
         outlet.send(&ToDevice::Again).await?;
-        match opening {
-            Opening::Checked => outlet.await_turn().await?,
-            Opening::ToSend(_) => context.await_turn_to_verify().await,
-        }
+        outlet.downlink().set_class(match opening {
+            Opening::Checked => Class::Greeting,
+            Opening::ToSend(_) => Class::Live,
+        });
+        outlet.end_turn();
+        outlet.await_turn().await?;
     }
 }

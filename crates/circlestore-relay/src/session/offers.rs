@@ -98,13 +98,14 @@ impl LoadAdvice {
     }
 
     /// If checkpoints are now the better way on from this cursor, the least that they save. `credit`
-    /// says how fast the device's link is.
+    /// says how fast the device's link is, and `usual` what they must save on a fast one.
     pub fn should_load(
         &mut self,
         log: &StoreLog,
         reader: UserId,
         cursor: Cursor,
         credit: usize,
+        usual: u64,
     ) -> Option<u64> {
         let view = log.view();
         let latest = latest_checkpoint_entry(&view, Audience::Store, cursor.sent());
@@ -115,7 +116,6 @@ impl LoadAdvice {
         self.weighed = (latest.max(self.weighed.0), has_arrived);
         // On a slow link even a small saving is seconds. But some writes go out only once their
         // device has reached its `Welcome`, which it never would if it took every checkpoint.
-        let usual = log.context().limits().least_saving_bytes;
         let least_saving = match has_arrived {
             true => usual.min((credit as u64).saturating_mul(PIECES_WORTH_A_LOAD)),
             false => usual,

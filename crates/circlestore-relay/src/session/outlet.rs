@@ -1,7 +1,7 @@
 //! The sending half of a connection. Any message waits while the socket is full. Data also waits for
-//! credit, and data that a device has missed waits for its turn among those that are catching up.
+//! credit, and for a turn from the [scheduler](crate::scheduler).
 
-use std::{convert::Infallible, future::poll_fn, pin::pin, sync::Arc};
+use std::{convert::Infallible, future::poll_fn, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -9,15 +9,15 @@ use circlestore_protocol::{
     codec::encode,
     message::{Fragment, ToDevice},
 };
-use futures_util::future::poll_immediate;
 
 use super::End;
 use crate::{
     Unserved,
     context::RelayContext,
     fanout::{Downlink, Line},
-    limits::{FEW_SESSIONS, ReadLane},
+    limits::ReadLane,
     rates::UserRate,
+    scheduler::Class,
 };
 
 /// The shared counter of bytes is touched only this often, as every core would otherwise contend
@@ -25,22 +25,22 @@ use crate::{
 const COUNT_EVERY: usize = 16 << 10;
 /// Finding something to send costs about as much as sending this many bytes.
 const LEAST_SPENT: usize = 4 << 10;
-
-/// Whether data shares the relay's [rate for catching up](crate::limits::CatchUpRate).
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum DataKind {
-    /// New writes, and the roster changes without which a device cannot send its own.
-    Urgent,
-    Backlog,
-}
+/// See [`Outlet::usual_saving`].
+const SAVING_GROWTH: u64 = 3;
 
 pub(super) struct Outlet<'a> {
     downlink: Arc<Downlink>,
     context: &'a RelayContext,
     uncounted: usize,
-    /// Bytes of catching up since its last turn.
+    /// Bytes since its last turn.
     spent: usize,
+    /// It has had to wait for nothing since that turn.
+    has_turn: bool,
     takes_turns: bool,
+    /// Bytes of catching up that the scheduler has yet to count.
+    unprobed: usize,
+    /// When it last sent anything.
+    spoke_at: Duration,
     is_urgent: bool,
     /// What the latest advice to load asked a checkpoint to save.
     advised_saving: Option<u64>,
@@ -65,7 +65,10 @@ impl<'a> Outlet<'a> {
             context,
             uncounted: 0,
             spent: 0,
+            has_turn: false,
             takes_turns: true,
+            unprobed: 0,
+            spoke_at: context.host().now(),
             is_urgent: false,
             advised_saving: None,
             payer: None,
@@ -107,6 +110,7 @@ impl<'a> Outlet<'a> {
     }
 
     pub async fn send_encoded(&mut self, message: Bytes) -> Result<(), End> {
+        self.spoke_at = self.context.host().now();
         self.uncounted += message.len();
         if self.uncounted >= COUNT_EVERY {
             self.context
@@ -121,16 +125,13 @@ impl<'a> Outlet<'a> {
 
     /// Sends a message as credit allows. One that is large for the device's link goes in fragments,
     /// so that answers can go between them.
-    pub async fn send_data(&mut self, mut message: Bytes, kind: DataKind) -> Result<(), End> {
+    pub async fn send_data(&mut self, mut message: Bytes) -> Result<(), End> {
         let mut is_first = true;
         loop {
             let credit = self.await_credit().await?;
             // Pages are built to the credit and end a little beyond it, which is no reason to split.
             let is_last = message.len() / 2 <= credit;
             let bytes = message.split_to(if is_last { message.len() } else { credit });
-            if kind == DataKind::Backlog && self.takes_turns && self.is_worth_pacing(bytes.len()) {
-                Box::pin(self.await_share_of_link(bytes.len())).await?;
-            }
             self.send_piece(bytes, is_first, is_last).await?;
             if is_last {
                 return Ok(());
@@ -139,52 +140,16 @@ impl<'a> Outlet<'a> {
         }
     }
 
-    /// A few windows cannot add up to a long queue, and a small piece adds little.
-    fn is_worth_pacing(&self, bytes: usize) -> bool {
-        self.context.limits().catch_up_bytes_per_second.is_some()
-            || bytes > LEAST_SPENT && self.context.subscribers().get() > FEW_SESSIONS as i64
-    }
-
-    async fn await_share_of_link(&mut self, bytes: usize) -> Result<(), End> {
-        let (context, downlink) = (self.context, self.downlink.clone());
-        let (rate, host) = (context.catch_up_rate(), context.host().as_ref());
-        let admitted = async {
-            loop {
-                tokio::select! {
-                    biased;
-                    () = rate.admit(bytes, downlink.rank(), host) => break,
-                    () = downlink.promoted() => {}
-                }
-            }
-        };
-        self.keep_device_for(admitted, |_| true).await
-    }
-
-    /// Sends a block that ends in a large write to the store. Every session has that write to send
-    /// at the same moment, which would keep all the threads busy until the last had finished. So
-    /// each fragment waits for one of a few places, and the other threads go on answering.
+    /// Sends a block that ends in a large write to the store, without copying that write whole.
     pub async fn send_large_write(&mut self, start: Bytes, write: Bytes) -> Result<(), End> {
-        let (context, mut is_first) = (self.context, true);
+        let mut is_first = true;
         for (mut rest, is_end) in [(start, false), (write, true)] {
             while !rest.is_empty() {
                 let credit = self.await_credit().await?;
                 let bytes = rest.split_to(credit.min(rest.len()));
-                let place = context.passing_on().acquire();
-                let place = self.keep_device_for(place, |_| true).await?;
-                tokio::task::yield_now().await;
                 let is_last = is_end && rest.is_empty();
-                let is_first = std::mem::take(&mut is_first);
-                let mut sending = pin!(async {
-                    self.send_piece(bytes, is_first, is_last).await?;
-                    self.flush().await
-                });
-                // The place is for the relay's own work. A full socket must not keep it.
-                let sent = poll_immediate(&mut sending).await;
-                drop(place);
-                match sent {
-                    Some(sent) => sent?,
-                    None => sending.await?,
-                }
+                self.send_piece(bytes, std::mem::take(&mut is_first), is_last)
+                    .await?;
             }
         }
         Ok(())
@@ -195,6 +160,15 @@ impl<'a> Outlet<'a> {
         let now = self.context.host().now();
         let ahead = self.downlink.probe_ahead_of(bytes.len(), now);
         let behind = self.downlink.note_sent(bytes.len(), now);
+        self.spent += bytes.len().max(LEAST_SPENT);
+        if self.downlink.claim().class == Class::CatchingUp {
+            // Only what a probe follows will be acknowledged soon.
+            self.unprobed += bytes.len();
+            if behind.is_some() {
+                let bytes = std::mem::take(&mut self.unprobed);
+                self.count_in_flight(bytes);
+            }
+        }
         let piece = if is_first && is_last {
             bytes
         } else {
@@ -211,11 +185,17 @@ impl<'a> Outlet<'a> {
         Ok(())
     }
 
-    /// Returns how large a piece of data may be sent.
+    fn count_in_flight(&self, bytes: usize) {
+        let flight = self.context.scheduler().note_sent(bytes);
+        self.downlink.keep_flight(flight);
+    }
+
+    /// Waits for credit and a turn, and returns how large a piece of data may be sent.
     pub async fn await_credit(&mut self) -> Result<usize, End> {
+        // The turn comes last, so that it is used at once. A window that closes meanwhile lets this one piece through.
         loop {
             match self.downlink.credit(self.context.host().now()) {
-                Some(credit) => return Ok(credit),
+                Some(credit) => return self.await_turn().await.map(|()| credit),
                 None => Box::pin(self.await_acknowledgement()).await?,
             }
         }
@@ -227,23 +207,26 @@ impl<'a> Outlet<'a> {
         if let Some(probe) = downlink.note_sent(0, self.context.host().now()) {
             self.send_encoded(probe).await?;
         }
-        self.keep_device_for(downlink.changed(), |_| true).await?;
-        // Acknowledgements wake thousands at once. If each then sent a page, the next ones would be
-        // read late, and every link would look slow.
-        if self.takes_turns && self.context.host().is_crowded() {
-            self.await_turn().await?;
-        }
-        Ok(())
+        self.end_turn();
+        self.keep_device_for(downlink.changed(), |_| true).await
     }
 
     /// Tells the device that it is far behind, and waits until it has heard. If it takes the advice,
     /// its `Hello` comes before its acknowledgement, so no more blocks are sent in vain.
     pub async fn advise_loading(&mut self, least_saving: u64) -> Result<(), End> {
         self.advised_saving = Some(least_saving);
+        // A load is catching up, and the advice waits for its turn, so that what the device is then offered is fresh.
+        if self.downlink.claim().class != Class::CatchingUp {
+            self.downlink.set_class(Class::CatchingUp);
+            self.end_turn();
+            self.await_turn().await?;
+        }
+        self.downlink.set_loading();
         self.context.metrics().advised_loads.inc();
-        self.send_data(encode(&ToDevice::Behind).into(), DataKind::Urgent)
-            .await?;
+        self.send_data(encode(&ToDevice::Behind).into()).await?;
         if let Some(probe) = self.downlink.probe(self.context.host().now()) {
+            // Advice costs nothing, so without this thousands would have it before the first asked for a chunk.
+            self.count_in_flight(self.context.limits().page());
             self.send(&ToDevice::Probe(probe)).await?;
             while self.downlink.is_awaiting(probe) {
                 self.await_acknowledgement().await?;
@@ -252,65 +235,99 @@ impl<'a> Outlet<'a> {
         Ok(())
     }
 
+    /// Whether a load that began now would wait for many others, and so end long after its checkpoint.
+    pub fn would_load_late(&self) -> bool {
+        self.takes_turns
+            && !self.downlink.claim().is_loading
+            && self.context.scheduler().has_a_crowd_catching_up()
+    }
+
     /// How much a checkpoint must save to be offered in a greeting. One that follows advice is held
     /// to the same measure as the advice was.
     pub fn take_least_saving(&mut self) -> u64 {
-        let usual = self.context.limits().least_saving_bytes;
+        let usual = self.usual_saving();
         self.advised_saving.take().unwrap_or(usual)
     }
 
+    /// Each load in a row must save more than the one before. A device whose load takes longer than a keeper's next
+    /// checkpoint would otherwise load for ever, and some of its writes go out only once it has read up to its `Welcome`.
+    pub fn usual_saving(&self) -> u64 {
+        let times = SAVING_GROWTH.saturating_pow(self.downlink.loads());
+        (self.context.limits().least_saving_bytes).saturating_mul(times)
+    }
+
     /// Sends some of what a device has missed.
-    pub async fn send_missed(&mut self, message: Bytes, kind: DataKind) -> Result<(), End> {
+    pub async fn send_missed(&mut self, message: Bytes) -> Result<(), End> {
         let bytes = message.len();
-        self.send_data(message, kind).await?;
+        self.send_data(message).await?;
         self.charge_missed(bytes).await
     }
 
-    /// Counts data that was read from the log for a device, and waits if its user is reading too
-    /// fast or it has had its turn.
+    /// Counts data that was read from the log for a device, and waits if its user is reading too fast.
     pub async fn charge_missed(&mut self, bytes: usize) -> Result<(), End> {
         let context = self.context;
         let wait = self
             .payer
             .as_ref()
             .map(|(store, rate)| rate.charge_read(bytes.max(LEAST_SPENT), context, *store));
-        self.spend_turn(bytes).await?;
         match wait.filter(|wait| !wait.is_zero()) {
             Some(wait) => {
+                self.end_turn();
                 Box::pin(self.keep_device_for(context.host().sleep(wait), |_| true)).await
             }
             None => Ok(()),
         }
     }
 
-    /// Sends a chunk. Chunks are charged to no user's rate: they are sent as they were stored, which costs
-    /// little, and a new device should have them as fast as its network allows.
-    pub async fn send_taking_turns(&mut self, message: Bytes) -> Result<(), End> {
-        let bytes = message.len();
-        self.send_data(message, DataKind::Backlog).await?;
-        self.spend_turn(bytes).await
+    /// It is about to wait for something that may wake thousands at once.
+    pub fn end_turn(&mut self) {
+        self.has_turn = false;
     }
 
-    /// After each page's worth, the others that are catching up get a turn.
-    async fn spend_turn(&mut self, bytes: usize) -> Result<(), End> {
-        self.spent += bytes.max(LEAST_SPENT);
-        if self.spent >= self.context.limits().page() {
-            self.await_turn().await?;
+    /// Waits for a turn, unless some of the last one is left.
+    pub async fn await_turn(&mut self) -> Result<(), End> {
+        let is_spent = self.spent >= self.context.limits().page();
+        if is_spent || !self.has_turn {
+            let is_held_back = self.takes_turns
+                && (self.downlink.claim().class == Class::CatchingUp
+                    || self.context.scheduler().is_busy());
+            if is_spent || is_held_back {
+                Box::pin(self.wait_in_line()).await?;
+            }
+            self.spent = 0;
+            self.has_turn = true;
         }
         Ok(())
     }
 
-    /// Waits among those that are catching up.
-    pub async fn await_turn(&mut self) -> Result<(), End> {
-        self.spent = 0;
+    async fn wait_in_line(&mut self) -> Result<(), End> {
         self.flush().await?;
-        let catching_up = self.context.catching_up();
-        let host = self.context.host();
         if !self.takes_turns {
             tokio::task::yield_now().await;
             return Ok(());
         }
-        Box::pin(self.keep_device_for(catching_up.pass(host.let_others_run()), |_| true)).await
+        let (scheduler, downlink) = (self.context.scheduler(), self.downlink.clone());
+        let called = async {
+            loop {
+                let claim = downlink.claim();
+                tokio::select! {
+                    biased;
+                    () = scheduler.turn(claim) => break,
+                    () = downlink.promoted(), if claim.class == Class::CatchingUp => {}
+                }
+            }
+        };
+        // Thousands may be waiting, and each `Wait` costs as much as a block. In a session a device bears
+        // three heartbeats' silence, and before that less.
+        let beats = match downlink.claim().class {
+            Class::Saving | Class::Live | Class::CatchingUp => 4,
+            Class::Greeting | Class::Handshake => 2,
+        };
+        tokio::select! {
+            biased;
+            () = called => Ok(()),
+            Err(end) = self.say_wait(beats, |_| true) => Err(end),
+        }
     }
 
     /// Awaits work that may have to queue for the engine.
@@ -358,17 +375,23 @@ impl<'a> Outlet<'a> {
         tokio::select! {
             biased;
             done = work => Ok(done),
-            Err(end) = self.say_wait(is_moving) => Err(end),
+            Err(end) = self.say_wait(2, is_moving) => Err(end),
         }
     }
 
-    async fn say_wait(&mut self, is_moving: fn(&RelayContext) -> bool) -> Result<Infallible, End> {
+    /// The silence is counted from the last message, since several short waits may follow each other.
+    async fn say_wait(
+        &mut self,
+        beats: u32,
+        is_moving: fn(&RelayContext) -> bool,
+    ) -> Result<Infallible, End> {
+        let (host, beat) = (self.context.host(), self.context.limits().beat());
+        let mut since = self.spoke_at.max(self.downlink.sent_at());
         loop {
             self.flush().await?;
-            self.context
-                .host()
-                .sleep(2 * self.context.limits().beat())
+            host.sleep_until((since + beats * beat).max(host.now() + beat))
                 .await;
+            since = host.now();
             if is_moving(self.context) {
                 self.send(&ToDevice::Wait).await?;
             }

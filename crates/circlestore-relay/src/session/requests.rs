@@ -8,7 +8,8 @@ use std::{
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, WriteId, WriteKind,
+    Denial, DeviceId, Entry, PublicKeys, Rosters, StoreId, Submission, UserId, VerifiedEntry,
+    WriteId, WriteKind,
     codec::{decode, encode},
     file::{FileReply, FileRequest},
     limits,
@@ -31,6 +32,7 @@ use crate::{
     host::millis,
     limits::Limit,
     rates::{UserRate, Work},
+    scheduler::{Claim, Class},
     sequencer::{Holding, PendingAnswer, RelayLoad, Request, SequencerAnswer},
     store::Store,
     trimming::hold_trim_point,
@@ -118,6 +120,8 @@ impl Requests {
             if self.take_acknowledgement(&message) {
                 continue;
             }
+            let host = self.store.log.context().host();
+            let read_at = host.now();
             let Ok(place) = self.answers.reserve().await else {
                 return std::future::pending().await;
             };
@@ -128,6 +132,7 @@ impl Requests {
             }
             // No message is read only to be held.
             drop(self.answers.reserve().await);
+            self.downlink.note_unread(host.now() - read_at);
         }
         Err(End::Silent)
     }
@@ -143,8 +148,10 @@ impl Requests {
             return false;
         }
         let busy = Duration::from_millis(busy_ms.into());
-        let now = self.store.log.context().host().now();
-        if let Some(sample) = self.downlink.acknowledge(probe, busy, now) {
+        let context = self.store.log.context();
+        let (late, now) = (context.host().lateness(), context.host().now());
+        (context.scheduler()).note_arrived(self.downlink.take_flights(probe));
+        if let Some(sample) = self.downlink.acknowledge(probe, busy, late, now) {
             self.store.fan_out.note_delay(sample);
         }
         true
@@ -412,6 +419,23 @@ impl Requests {
         }
     }
 
+    /// Returns nothing if the relay is stopping.
+    async fn verify(&self, entry: Entry) -> Option<Result<VerifiedEntry, Denial>> {
+        if entry.author != self.device {
+            return Some(Err(Denial::BadSignature));
+        }
+        let (context, store, keys) = (self.store.log.context(), self.store.log.id(), self.keys);
+        let verify = move || entry.verify(store, keys);
+        // Unless the threads are full, changing to another would cost more than it saves.
+        if !context.scheduler().is_full() {
+            return Some(verify());
+        }
+        // In a burst, thousands that were all runnable would keep the fan-out and its heartbeats waiting for seconds.
+        let claim = Claim::new(Class::Saving, context.host().now());
+        context.scheduler().turn(claim).await;
+        context.host().compute(verify).await
+    }
+
     async fn submit(
         &self,
         attempt: u32,
@@ -420,11 +444,8 @@ impl Requests {
         load: RelayLoad,
     ) -> AwaitedAnswer<Box<ToDevice>> {
         let (log, id) = (&self.store.log, entry.stamp.id);
-        log.context().await_turn_to_verify().await;
-        let verified = if entry.author == self.device {
-            entry.verify(log.id(), self.keys)
-        } else {
-            Err(Denial::BadSignature)
+        let Some(verified) = self.verify(entry).await else {
+            return async { Err(CloseReason::Unavailable.into()) }.boxed();
         };
         match verified {
             Ok(entry) => {

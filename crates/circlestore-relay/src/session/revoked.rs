@@ -14,9 +14,7 @@ use circlestore_protocol::{
     message::{Block, Hello, Mark, ToDevice},
 };
 
-use super::{
-    End, Outlet, Reader, outlet::DataKind, receipts::send_own, rosters::send_changes_alone,
-};
+use super::{End, Outlet, Reader, receipts::send_own, rosters::send_changes_alone};
 use crate::{
     Unserved,
     engine::LogRange,
@@ -108,7 +106,7 @@ pub(super) async fn serve(
             outlet.send(&private).await?;
         }
         outlet
-            .send_missed(encode(&ToDevice::Block(block)).into(), DataKind::Backlog)
+            .send_missed(encode(&ToDevice::Block(block)).into())
             .await?;
     }
     Ok(())

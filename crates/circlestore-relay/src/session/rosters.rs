@@ -8,7 +8,7 @@ use circlestore_protocol::{
     message::{CloseReason, ToDevice},
 };
 
-use super::{End, Outlet, Reader, outlet::DataKind, roster_plan::RosterPlan};
+use super::{End, Outlet, Reader, roster_plan::RosterPlan};
 use crate::{
     engine::LogRange,
     limits::ReadLane,
@@ -75,9 +75,7 @@ pub(super) async fn send_list(
         return Ok(());
     };
     let message = Stamper { log, terms: None }.message(Vec::new(), vec![list.wrap]);
-    outlet
-        .send_data(encode(&message).into(), DataKind::Urgent)
-        .await
+    outlet.send_data(encode(&message).into()).await
 }
 
 /// Sends the snapshots and roster changes that take a reader from `cursor` to `head` at least, then
@@ -114,11 +112,11 @@ pub(super) async fn send_rosters(
         let wraps = wraps.filter(|it| !it.is_list()).collect();
         let entries = std::mem::take(&mut entries);
         let message = encode(&stamper.message(entries, wraps));
-        outlet.send_data(message.into(), DataKind::Urgent).await?;
+        outlet.send_data(message.into()).await?;
     }
     if stamper.terms.is_some() {
         let message = encode(&stamper.message(Vec::new(), Vec::new()));
-        outlet.send_data(message.into(), DataKind::Urgent).await?;
+        outlet.send_data(message.into()).await?;
     }
     Ok(first.is_some())
 }
@@ -196,10 +194,7 @@ async fn send_plan(
     }
     if !entries.is_empty() {
         outlet
-            .send_missed(
-                encode(&stamper.message(entries, Vec::new())).into(),
-                DataKind::Urgent,
-            )
+            .send_missed(encode(&stamper.message(entries, Vec::new())).into())
             .await?;
     }
     send_snapshots(log, plan.circle_snapshots, outlet).await?;
@@ -219,9 +214,7 @@ async fn send_snapshots(
     while let Some(mut first) = copies.next() {
         while let Some(roster) = first.roster.as_mut().filter(|it| it.len() > piece) {
             let message = ToDevice::SnapshotBytes(roster.split_to(piece));
-            outlet
-                .send_missed(encode(&message).into(), DataKind::Urgent)
-                .await?;
+            outlet.send_missed(encode(&message).into()).await?;
         }
         let mut bytes = encoded_len(&first);
         let mut page = vec![first];
@@ -230,7 +223,7 @@ async fn send_snapshots(
             page.push(next);
         }
         outlet
-            .send_missed(encode(&ToDevice::Snapshots(page)).into(), DataKind::Urgent)
+            .send_missed(encode(&ToDevice::Snapshots(page)).into())
             .await?;
     }
     Ok(())
@@ -258,9 +251,7 @@ async fn send_all_but_last_page(
             break;
         }
         let page = stamper.message(std::mem::take(&mut entries), Vec::new());
-        outlet
-            .send_missed(encode(&page).into(), DataKind::Urgent)
-            .await?;
+        outlet.send_missed(encode(&page).into()).await?;
         log_ranges
             .iter_mut()
             .for_each(|log_range| log_range.after = log_range.after.max(last));

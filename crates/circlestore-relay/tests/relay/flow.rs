@@ -144,6 +144,54 @@ fn a_device_that_takes_no_checkpoints_is_told_of_none() {
     assert_eq!(world[bob].inbox, []);
 }
 
+/// Twenty devices have returned to a long backlog over slow links, and most are waiting for room. Bob has stayed, and Cy is away.
+fn with_a_crowd_catching_up() -> (World, usize, usize) {
+    let mut world = World::with(Limits {
+        catch_up_window_bytes: 2 * WINDOW,
+        ..narrow()
+    });
+    let crowd: Vec<_> = (0..20).map(|_| world.user()).collect();
+    let (bob, cy) = (world.user(), world.user());
+    world.pass(1_000);
+    world.read_all();
+    (crowd.iter().chain([&cy])).for_each(|who| world.disconnect(*who));
+    world.writes(ADA, &[STORE], 200);
+    world.full_checkpoint(ADA, STORE);
+    world.read(bob);
+    for who in crowd {
+        world[who].terms = None;
+        let (connection, nonce) = world.challenged();
+        let hello = codec::encode(&world[who].hello(&nonce));
+        world.relay.send(connection, hello);
+    }
+    assert!(world.metric("sessions_waiting") > 10);
+    (world, bob, cy)
+}
+
+#[test]
+fn a_live_device_that_slips_behind_does_not_wait_among_those_that_return() {
+    let (mut world, bob, _) = with_a_crowd_catching_up();
+    let (queued, _) = fall_behind(&mut world, bob);
+    drain(&mut world, bob, queued);
+    assert_eq!(world[bob].data.position, world.head());
+    assert!(world.metric("sessions_waiting") > 10);
+}
+
+#[test]
+fn in_a_crowd_a_device_can_write_at_once_and_is_sent_to_load_when_its_turn_has_come() {
+    let (mut world, _, cy) = with_a_crowd_catching_up();
+    world[cy].terms = Some(OfferTerms::default());
+    world.reconnect(cy);
+    world.write(cy, &[STORE]);
+    assert_eq!(world.metric("offers_total"), 0);
+    assert_eq!(world.metric("advised_loads_total"), 0);
+    for _ in 0..50 {
+        world.pass(100);
+        world.read(cy);
+    }
+    assert_eq!(world[cy].inbox, [ToDevice::Behind]);
+}
+
 /// Whether an importer's writes and a nurse's are ever refused, while so many of a hundred devices
 /// take in nothing.
 fn refusals_with_stalled(stalled: usize) -> (bool, bool) {
