@@ -35,7 +35,7 @@ The lab's `opened_to_current_ms` is the second row, so its target of 25 s is at 
 Each is **one run** on 32 cores, without link-time optimisation. The first column is the median of three earlier runs. The last also has the same day's work on fan-out: shared pages, spread openings and a change to the generator.
 In its reconnect the host kept the processors waiting for 540 s in all, and the generator was up to 4.4 s late. No run had a violation.
 
-| | 064a63d9 | second attempt | as landed |
+| | 064a63d9 | second attempt | third attempt |
 | --- | --- | --- | --- |
 | reconnect: all have read to the head | 65 s | not measured | 34 s; half in 16 s |
 | and have had their queued writes saved | 62 s | 85 s; half in 59 s | 74 s; half in 34 s |
@@ -63,7 +63,7 @@ The changes were not timed one by one. These are what the traces can tell apart:
 ## Where the time goes now
 
 - **The reconnect's p99 is mostly one device.** The busiest writer runs the whole library. It fell behind, was advised to load, and waited among the returning devices, so 570 of its writes waited up to 20 s.
-  Light devices that stayed had a saved p99 of 5.4 s, in the first seconds, when the generator was late too. Ranking a device that was live before all that return should end the first, and has not been measured.
+  Light devices that stayed had a saved p99 of 5.4 s, in the first seconds, when the generator was late too. A device that was live now goes before all that return. That should end the first, and **has not been measured**.
 - **The drain is slower than its cap.** About 500 queued writes a second get in once all are live. The relays then use 6 of 9 cores on rounds of 60 ms, and refuse up to 4,000 entries a second as `Busy`, each after verifying it.
   A device that was told when to come back, and then kept its place, would save that.
 - **Returning devices do not follow by checkpoints until the backlog has drained.** They become live, and are sent each queued write. That was not built, since they would then not be current until the end.

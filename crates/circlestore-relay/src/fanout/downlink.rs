@@ -71,9 +71,15 @@ impl Downlink {
         let state = &mut *self.state.lock();
         state.claim.class = class;
         if class == Class::Live {
+            state.claim.was_live = true;
             state.claim.is_loading = false;
             state.loads = 0;
         }
+    }
+
+    /// Its app is off screen, and will come back as any other that was away.
+    pub fn note_rest(&self) {
+        self.state.lock().claim.was_live = false;
     }
 
     /// Its device has been offered checkpoints.

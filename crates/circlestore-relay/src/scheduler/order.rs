@@ -35,6 +35,8 @@ pub(crate) struct Claim {
     pub class: Class,
     /// The device cannot send its next write until it has read on.
     pub holds_up_writes: bool,
+    /// Its app has been live on this connection, and has not rested since.
+    pub was_live: bool,
     /// It has been advised to load checkpoints, which go stale while it waits.
     pub is_loading: bool,
     /// How far the device has the store's writes.
@@ -57,8 +59,10 @@ enum Rank {
     /// A device gives up on a handshake after a while. If too many come, the oldest would each be served just as it left.
     Newest(Duration),
     /// If all took turns, each device would be current only when the last one is, and its checkpoint stale by then.
-    /// So one is served to its end before the next begins, the one with the least left to read first.
+    /// So one is served to its end before the next begins, the one with the least left to read first. A device that
+    /// stayed connected goes before all that have returned.
     Furthest {
+        was_live: bool,
         is_loading: bool,
         holds_up_writes: bool,
         cursor: Position,
@@ -95,6 +99,7 @@ impl Claim {
         Self {
             class,
             holds_up_writes: false,
+            was_live: false,
             is_loading: false,
             cursor: Position::START,
             connected_at: now,
@@ -107,6 +112,7 @@ impl Claim {
             Class::Saving | Class::Live | Class::Greeting => Rank::Equal,
             Class::Handshake => Rank::Newest(self.connected_at),
             Class::CatchingUp => Rank::Furthest {
+                was_live: self.was_live,
                 is_loading: self.is_loading,
                 holds_up_writes: self.holds_up_writes,
                 cursor: self.cursor,

@@ -251,6 +251,24 @@ fn one_that_holds_up_writes_passes_shorter_ones() {
 }
 
 #[test]
+fn a_live_device_that_must_load_goes_before_all_that_have_returned() {
+    let stayed = Claim {
+        was_live: true,
+        ..Claim::new(Class::CatchingUp, Duration::ZERO)
+    };
+    let returned = Claim {
+        was_live: false,
+        is_loading: true,
+        holds_up_writes: true,
+        ..stayed
+    };
+    let mut order = Order::new();
+    order.join(returned, "returned");
+    order.join(stayed, "stayed");
+    assert_eq!(order.call(true), Some((Class::CatchingUp, "stayed")));
+}
+
+#[test]
 fn the_lowest_rank_still_gets_its_turns() {
     let ends = ends(&[vec![(false, 9)], vec![(true, 0); 100]].concat());
     assert!(ends[0] <= 16, "{ends:?}");

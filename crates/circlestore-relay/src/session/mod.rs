@@ -204,6 +204,7 @@ async fn converse(
         (hello, *first, opening) = match sequel {
             Sequel::Hello(hello, message) => (hello, message, Opening::Checked),
             Sequel::Rest(resting) => {
+                outlet.downlink().note_rest();
                 let (hello, message) = Box::pin(resting.await_hello(&mut incoming, outlet)).await?;
                 let opening = Opening::after_rest(resting.into_store(), &hello);
                 (hello, message, opening)
