@@ -1,11 +1,11 @@
 # How fast a device can apply writes
 
 A device that catches up applied 0.26 times as many writes a second as plain SQLite (`./run bench`). The target was 0.45. Figures are thousands of instructions for each write, under
-`callgrind`, over 5,000 writes and without link-time optimisation. It emulates no AVX-512, so the digest costs there what it does on a phone.
+`callgrind`, over 5,000 writes and without link-time optimisation. It emulates no AVX-512, so the digest costs there about what it does on a phone. The rate itself has not been timed since these changes.
 
 ## The roofline
 
-| | before | after | least |
+| | before | after | least, estimated |
 | --- | --- | --- | --- |
 | plain SQLite, in all | 66 | 66 | |
 | the device, on all threads | 455 | 390 | |
@@ -17,7 +17,7 @@ A device that catches up applied 0.26 times as many writes a second as plain SQL
 | – the store's formats | 21 | 0 | 0 |
 | on four other threads: signatures, and unsealing | 135 | 131 | 110 |
 
-The folding thread also waits for a quarter of the last row. So even the least is about 165, or 0.4 of plain SQLite's rate in instructions. In time it is nearer 0.5, because
+The folding thread also waits for a quarter of the last row. So even the least is about 165, or 0.4 of plain SQLite's rate in instructions. In time it should be nearer 0.5, because
 signatures run at more instructions a cycle than b-trees do.
 
 ## What each change gains
@@ -26,7 +26,7 @@ signatures run at more instructions a cycle than b-trees do.
 | --- | --- |
 | The formats are read once in a transaction. | 21 |
 | Lanes are expanded four blocks at once, and an element that a transaction adds and takes away is left out. | 71 became 30 on all threads. |
-| A part is asked whether it is empty, and not compared with a default. | None in instructions, and about 2% of the time. `memcmp` takes a slow path for the address that an empty list has. |
+| A part is asked whether it is empty, and not compared with a default. | Little in instructions. By `perf` those comparisons were 1.5% of the time. `memcmp` takes a slow path for the address that an empty list has. |
 | A store that was founded in format 9 looks up no holders. | One query for each row or parent whose key the library made. The benchmark's first rows have keys of its own, so it gains nothing. |
 | Statements beside partial indexes compare with `+?`. | Deletes, undos, forgetting and delta checkpoints compiled a statement for each row or record. `tests/fold/compilations.rs` forbids that. |
 
@@ -60,4 +60,4 @@ Row identities had raised a store write's overhead from 154 to 184 bytes. They w
 and the same 8. A part that has only reads also leaves out 7 bytes of defaults.
 
 That gives 174, and misses the target of 160. The benchmark's first rows have keys that it chose, so nearly every write names an identity of 8 bytes, and costs 10 or 13 more than in format 8. Parts are padded to 32 bytes, and
-its commonest update was just under 64. Where the library makes the keys, a write costs 2 or 5 more. Identities of 4 bytes would not get that update under 64 either, and would let one in four billion late writes reach another row.
+its commonest update was just under 64. Where the library makes the keys, a write costs 2 or 5 more. Identities of 4 bytes would get only about half of those updates under 64, and would let one in four billion late writes reach another row.
