@@ -4,8 +4,6 @@
 //! to another row while a write is on its way, so each key has a [`Born`], and a change names the one that its author saw.
 //! Conflicts, deleted rows and rejected writes keep an [`Identity`] for the same purpose.
 
-mod short_form;
-
 use circlestore_protocol::{Position, WriteId};
 use serde::{Deserialize, Serialize};
 
@@ -177,7 +175,7 @@ impl Identity {
 
 /// One identity for each of some changes. Neighbours are often alike, so it is kept and sent as runs. It may end early.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct IdentityList(Vec<(u32, Identity)>);
+pub struct IdentityList(pub(crate) Vec<(u32, Identity)>);
 
 impl IdentityList {
     /// It never ends: the changes beyond the list name nothing.
@@ -227,7 +225,7 @@ pub struct Identities {
 }
 
 impl Identities {
-    /// What comes before them in a draft, and in a part unless they have a [`short_form`]. No earlier one starts so, since this is a zero that is
+    /// What comes before them in a draft, and in a part unless they have a short form. No earlier one starts so, since this is a zero that is
     /// spelt too long.
     pub(crate) const MARK: &[u8] = &[0x80, 0];
 
@@ -235,7 +233,7 @@ impl Identities {
         self.changes.0.is_empty() && self.are_only_of_changes()
     }
 
-    fn are_only_of_changes(&self) -> bool {
+    pub(crate) fn are_only_of_changes(&self) -> bool {
         let Self {
             changes: _,
             meant,

@@ -36,6 +36,7 @@ mod quoted_names;
 mod refusal;
 mod rows;
 pub mod schema;
+mod short_identities;
 mod state;
 mod sum;
 mod value;

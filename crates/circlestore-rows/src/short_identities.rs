@@ -4,8 +4,8 @@
 //! Each run of identities starts with a [`Head`]. The first head has its top bit set and a zero after it. That is a number
 //! which is spelt too long, as no part from before format 9 starts.
 
-use super::{Born, Identities, Identity, IdentityList, NamedValue};
 use crate::{
+    identity::{Born, Identities, Identity, IdentityList, NamedValue},
     part::{BadPart, take},
     schema::TableId,
     value::pack,
