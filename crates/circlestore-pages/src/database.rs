@@ -1,6 +1,6 @@
 //! One connection's view of one database: a file of bytes, with snapshots and transactions.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use crate::{
     Error, PAGE_SIZE, Page, PageFile, Result,
@@ -8,7 +8,7 @@ use crate::{
     format::frame::{Batch, Durability},
     log::{Reach, Stop},
     page_map::{Location, PageMap, lower_cut},
-    versions::{Prepared, Versions},
+    versions::{Pages, Preparation, Prepared, Versions},
 };
 
 pub struct Database {
@@ -27,7 +27,16 @@ pub struct Database {
 struct Transaction {
     /// What has changed since the last batch was appended.
     batch: Batch,
-    pages: BTreeMap<u32, Box<Page>>,
+    pages: Pages,
+    /// The full batch before that one, which is not in the file yet either.
+    handed_on: Option<HandedOn>,
+}
+
+struct HandedOn {
+    batch: Batch,
+    pages: Arc<Pages>,
+    /// There is none after a failure, and the next try makes the records again.
+    preparation: Option<Preparation>,
 }
 
 impl Database {
@@ -74,11 +83,12 @@ impl Database {
 
     /// Ends the transaction, which is to be rolled back if this fails.
     pub fn commit(&mut self, durability: Durability) -> Result<()> {
+        self.append_handed_on()?;
         let Some(Transaction { batch, pages, .. }) = &self.transaction else {
             return Ok(());
         };
         if !batch.is_first || !pages.is_empty() || batch.cut_at.is_some() {
-            self.append(Some(durability))?;
+            self.append_commit(durability)?;
             self.has_committed = true;
             self.seen = Some(self.map()?.committed_at());
         }
@@ -94,6 +104,7 @@ impl Database {
             return;
         };
         self.versions.forget_originals();
+        drop(transaction.handed_on);
         if !transaction.batch.is_first {
             let _ = self.cut_off_uncommitted();
         }
@@ -134,11 +145,7 @@ impl Database {
             let (number, range) = first_piece(offset, bytes.len());
             let piece = bytes.split_off_mut(..range.len()).expect("it fits");
             offset += range.len() as u64;
-            match self
-                .transaction
-                .as_ref()
-                .and_then(|it| it.pages.get(&number))
-            {
+            match self.transaction.as_ref().and_then(|it| it.page(number)) {
                 Some(page) => piece.copy_from_slice(&page[range]),
                 None => {
                     let version = self.versions.read_page(number, self.location(number)?)?;
@@ -162,7 +169,7 @@ impl Database {
             transaction.pages.insert(number, page);
             transaction.batch.size = transaction.batch.size.max(offset);
             if transaction.pages.len() > self.file.settings.buffered_pages {
-                self.append(None)?;
+                self.hand_on()?;
             }
         }
         Ok(())
@@ -174,6 +181,7 @@ impl Database {
         if rest.start > 0 {
             self.write(&[0; PAGE_SIZE][rest], size)?;
         }
+        self.append_handed_on()?;
         let Transaction { batch, pages, .. } = self.transaction.as_mut().ok_or(Error::Busy)?;
         let cut_at = size.div_ceil(PAGE_SIZE as u64) as u32;
         pages.split_off(&cut_at);
@@ -205,7 +213,10 @@ impl Database {
 
     fn location(&self, page: u32) -> Result<Location> {
         Ok(match &self.transaction {
-            Some(transaction) => self.map()?.before(&transaction.batch, page),
+            // A cut waits for the batch that was handed on, so while there is one, only that can have a cut.
+            Some(Transaction {
+                batch, handed_on, ..
+            }) => (self.map()?).before(handed_on.as_ref().map_or(batch, |it| &it.batch), page),
             None => self.map()?.committed(page),
         })
     }
@@ -242,26 +253,70 @@ impl Database {
                     commit: None,
                 },
                 pages: BTreeMap::new(),
+                handed_on: None,
             }),
         }
     }
 
-    fn append(&mut self, commit: Option<Durability>) -> Result<()> {
-        let transaction = self.transaction.as_ref().ok_or(Error::Busy)?;
+    /// Has the records of a full batch made while the transaction goes on.
+    fn hand_on(&mut self) -> Result<()> {
+        self.append_handed_on()?;
+        let transaction = self.transaction.as_mut().ok_or(Error::Busy)?;
+        let (batch, pages) = (
+            transaction.batch,
+            Arc::new(std::mem::take(&mut transaction.pages)),
+        );
+        transaction.handed_on = Some(HandedOn {
+            preparation: Some(self.versions.start_preparing(batch, pages.clone())),
+            batch,
+            pages,
+        });
+        transaction.batch.is_first = false;
+        transaction.batch.cut_at = None;
+        Ok(())
+    }
+
+    fn append_handed_on(&mut self) -> Result<()> {
+        let Some(handed_on) = self
+            .transaction
+            .as_mut()
+            .and_then(|it| it.handed_on.as_mut())
+        else {
+            return Ok(());
+        };
+        let pages = handed_on.pages.clone();
+        let prepared = match handed_on.preparation.take() {
+            Some(preparation) => preparation.finish()?,
+            None => self.versions.prepare(handed_on.batch, &pages)?,
+        };
+        self.append(prepared, &pages, false)?;
+        self.transaction.as_mut().ok_or(Error::Busy)?.handed_on = None;
+        Ok(())
+    }
+
+    fn append_commit(&mut self, durability: Durability) -> Result<()> {
+        let transaction = self.transaction.as_mut().ok_or(Error::Busy)?;
         let batch = Batch {
-            commit,
+            commit: Some(durability),
             ..transaction.batch
         };
-        // The lock is not fair. If a large transaction held it for this too, it would seldom be free,
-        // and the other database's commits would wait for the whole transaction.
         let prepared = self.versions.prepare(batch, &transaction.pages)?;
+        let pages = std::mem::take(&mut transaction.pages);
+        let outcome = self.append(prepared, &pages, true);
+        self.transaction.as_mut().ok_or(Error::Busy)?.pages = pages;
+        outcome
+    }
+
+    /// The lock is not fair. If a large transaction held it while it made its records too, it would seldom be free, and the
+    /// other database's commits would wait for the whole transaction.
+    fn append(&mut self, prepared: Prepared, pages: &Pages, is_commit: bool) -> Result<()> {
         self.append_lock.lock()?;
-        let result = self.append_locked(prepared, commit.is_some());
+        let result = self.append_locked(prepared, pages, is_commit);
         self.append_lock.unlock();
         result
     }
 
-    fn append_locked(&mut self, prepared: Prepared, is_commit: bool) -> Result<()> {
+    fn append_locked(&mut self, prepared: Prepared, pages: &Pages, is_commit: bool) -> Result<()> {
         self.file.prepare_to_append(&mut self.versions)?;
         // Only a disk that gave different bytes on two reads can have hidden a commit until now.
         if Some(self.map()?.committed_at()) != self.seen {
@@ -269,11 +324,7 @@ impl Database {
                 offset: self.versions.log.end(),
             });
         }
-        let transaction = self.transaction.as_mut().ok_or(Error::Busy)?;
-        self.versions.append(prepared, &transaction.pages)?;
-        transaction.pages.clear();
-        transaction.batch.is_first = false;
-        transaction.batch.cut_at = None;
+        self.versions.append(prepared, pages)?;
         let log = &mut self.versions.log;
         // The commit has worked whether or not this does, and the next one tries again.
         if is_commit
@@ -283,6 +334,14 @@ impl Database {
             tracing::warn!(%error, "could not save the page map");
         }
         Ok(())
+    }
+}
+
+impl Transaction {
+    /// The page, if it has changed and is not in the file yet.
+    fn page(&self, number: u32) -> Option<&Page> {
+        let earlier = || self.handed_on.as_ref()?.pages.get(&number);
+        self.pages.get(&number).or_else(earlier).map(|it| &**it)
     }
 }
 

@@ -11,7 +11,7 @@ use crate::{Page, page_map::Location};
 const SLOTS: usize = 1 << 16;
 
 /// A sample of the cells that were seen lately, each with the version that it was in.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct SimilarPages(Vec<(u32, Location)>);
 
 impl SimilarPages {

@@ -10,6 +10,7 @@ const RECENT_VERSIONS: usize = 256;
 /// that writes in order. With a larger one, the rest are rebuilt on several cores.
 const MOST_ORIGINALS: usize = 1024;
 
+#[derive(Clone)]
 pub struct VersionCache {
     recent: Vec<Option<(Location, Arc<Version>)>>,
     /// Versions of pages that the open transaction has changed and not yet appended. Each would

@@ -26,6 +26,8 @@ pub struct Encoder<'a> {
     pub rebuilder: Rebuilder<'a>,
     pub similar: &'a SimilarPages,
     pub longest_chain: u8,
+    /// Whether a page is compressed if no difference is short.
+    pub compresses: bool,
 }
 
 /// A version that a difference may be taken from.
@@ -57,7 +59,11 @@ impl Encoder<'_> {
             let version = self.rebuilder.read(zstd, other)?;
             best = improve(best, self.source(zstd, other, version)?, page);
         }
-        Ok(Some(improve(best, own, page)))
+        best = improve(best, own, page);
+        match self.compresses && best.bytes.len() > FAR {
+            true => compress_if_shorter(zstd, best, page).map(Some),
+            false => Ok(Some(best)),
+        }
     }
 
     /// The version at `location`, or the first of its chain if that is full.
@@ -103,11 +109,17 @@ pub fn compress(zstd: &mut Zstd, page: &Page) -> Result<Option<Record>> {
     if *page == [0; PAGE_SIZE] {
         return Ok(None);
     }
-    let mut whole = whole(page);
-    let mut compressed = Kind::Compressed.start_record();
-    compressed.extend(zstd.compress(page)?);
-    whole.bytes = std::cmp::min_by_key(whole.bytes, compressed, Vec::len);
-    Ok(Some(whole))
+    compress_if_shorter(zstd, whole(page), page).map(Some)
+}
+
+fn compress_if_shorter(zstd: &mut Zstd, best: Record, page: &Page) -> Result<Record> {
+    let mut bytes = Kind::Compressed.start_record();
+    bytes.extend(zstd.compress(page)?);
+    let compressed = Record {
+        bytes,
+        source: Lineage::NONE,
+    };
+    Ok(std::cmp::min_by_key(best, compressed, |it| it.bytes.len()))
 }
 
 /// A shorter record than `best`, if that is large and the source gives one.

@@ -4,25 +4,26 @@
 mod cache;
 mod encoding;
 mod known;
+mod preparing;
 mod rebuilding;
 mod workers;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-pub use self::rebuilding::Version;
 use self::{
     cache::VersionCache,
-    encoding::{Encoder, Record},
     known::KnownVersions,
+    preparing::Encoding,
     rebuilding::{Lineage, Rebuilder},
     workers::Workers,
 };
+pub use self::{
+    preparing::{Pages, Preparation},
+    rebuilding::Version,
+};
 use crate::{
     Page, Result, Settings,
-    format::{
-        cipher::TAG_SIZE,
-        frame::{Batch, Change},
-    },
+    format::frame::{Batch, Change},
     log::Log,
     page_map::Location,
     similar::SimilarPages,
@@ -35,6 +36,8 @@ pub struct Prepared {
     records: Vec<Vec<u8>>,
     /// Of the version that each is a difference from.
     sources: Vec<Lineage>,
+    /// The versions that the pages had before.
+    replaced: Vec<Location>,
 }
 
 pub struct Versions {
@@ -110,18 +113,29 @@ impl Versions {
 
     /// Makes the records for the pages that have changed. This is the slow part of appending them,
     /// and needs only the lock of the database's writer.
-    pub fn prepare(&mut self, batch: Batch, pages: &BTreeMap<u32, Box<Page>>) -> Result<Prepared> {
+    pub fn prepare(&mut self, batch: Batch, pages: &Pages) -> Result<Prepared> {
         self.prepare_as(batch, pages, false)
     }
 
+    /// The same on other cores, from the versions as they are now. Nothing may be appended to the database meanwhile.
+    pub fn start_preparing(&self, batch: Batch, pages: Arc<Pages>) -> Preparation {
+        let state = (self.log.fork(), self.cache.clone(), self.similar.clone());
+        Preparation::start(state, self.settings, batch, pages)
+    }
+
     /// The caller holds the append lock, and has followed the log to its end.
-    pub fn append(&mut self, prepared: Prepared, pages: &BTreeMap<u32, Box<Page>>) -> Result<()> {
+    pub fn append(&mut self, prepared: Prepared, pages: &Pages) -> Result<()> {
         let Prepared {
             batch,
             sizes,
             records,
             sources,
+            replaced,
         } = prepared;
+        // Only now, since a page's cells may have come from another in the batch.
+        replaced
+            .into_iter()
+            .for_each(|it| self.cache.forget_original(it));
         let frame = self.log.append(Change::Pages(batch, sizes), &records)?;
         for ((number, location), source) in frame.records().zip(sources) {
             let version = Arc::new(Version {
@@ -136,7 +150,7 @@ impl Versions {
     }
 
     /// Both steps, for a base. A page's first version there depends on no other record.
-    pub fn append_to_base(&mut self, batch: Batch, pages: &BTreeMap<u32, Box<Page>>) -> Result<()> {
+    pub fn append_to_base(&mut self, batch: Batch, pages: &Pages) -> Result<()> {
         // Damage to one database's own records must not reach another's pages.
         if std::mem::replace(&mut self.database, batch.database) != batch.database {
             self.similar = SimilarPages::default();
@@ -145,46 +159,14 @@ impl Versions {
         self.append(prepared, pages)
     }
 
-    fn prepare_as(
-        &mut self,
-        batch: Batch,
-        pages: &BTreeMap<u32, Box<Page>>,
-        is_base: bool,
-    ) -> Result<Prepared> {
-        let map = self.log.catalog().database(batch.database).ok();
-        let before = |number| map.map_or(Location::ZEROS, |map| map.before(&batch, number));
-        let changes: Vec<_> = (pages.iter())
-            .map(|(&number, page)| (number, before(number), &**page))
-            .collect();
-        let encoder = Encoder {
-            rebuilder: Rebuilder::new(&self.log, &self.cache),
+    fn prepare_as(&mut self, batch: Batch, pages: &Pages, is_base: bool) -> Result<Prepared> {
+        let encoding = Encoding {
+            log: &self.log,
+            cache: &self.cache,
             similar: &self.similar,
-            longest_chain: self.settings.longest_chain,
+            settings: self.settings,
+            is_base,
         };
-        let records = self.workers.map(&changes, |zstd, &(_, before, page)| {
-            if is_base && before == Location::ZEROS {
-                encoding::compress(zstd, page)
-            } else {
-                encoder.encode(zstd, before, page)
-            }
-        })?;
-        let mut prepared = Prepared {
-            batch,
-            sizes: Vec::new(),
-            records: Vec::new(),
-            sources: Vec::new(),
-        };
-        for ((number, before, _), record) in changes.into_iter().zip(records) {
-            // Only now, since a page's cells may have come from another in the batch.
-            self.cache.forget_original(before);
-            if let Some(Record { bytes, source }) = record {
-                prepared
-                    .sizes
-                    .push((number, (bytes.len() + TAG_SIZE) as u16));
-                prepared.records.push(bytes);
-                prepared.sources.push(source);
-            }
-        }
-        Ok(prepared)
+        encoding.prepare(&mut self.workers, batch, pages)
     }
 }

@@ -1,7 +1,7 @@
 //! Working on the pages of a large batch on several cores.
 //!
 //! The threads last for one batch, and only read. So what is written does not depend on how many
-//! there are, and none is left running between two calls from SQLite.
+//! there are.
 
 use std::{
     sync::atomic::{AtomicUsize, Ordering},

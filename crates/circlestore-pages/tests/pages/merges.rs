@@ -120,8 +120,13 @@ fn a_first_load_makes_no_merge_due_and_changing_its_rows_does() {
             .unwrap()
     };
     assert_eq!(need(), (false, false));
-    let change = "UPDATE t SET body = hex(randomblob(250)) WHERE id % 2";
-    connection.execute_batch(change).unwrap();
+    let sizes = file.sizes().unwrap();
+    assert!(
+        sizes.log < sizes.database * 2 / 3,
+        "its pages are compressed: {sizes:?}"
+    );
+    let change = "UPDATE t SET body = hex(randomblob(250)) WHERE id % 2;";
+    connection.execute_batch(&change.repeat(3)).unwrap();
     assert_eq!(need(), (true, true));
     file.merge().unwrap();
     assert_eq!(need(), (false, false));
