@@ -13,7 +13,7 @@ Value = tuple[str, Any]
 
 
 def is_of_format_7(blocks: Cursor) -> bool:
-    return blocks.data[blocks.at] == 64
+    return blocks.data[blocks.at] in (64, 65)
 
 
 def read_planes(blocks: Cursor) -> list[Cursor]:
@@ -88,7 +88,7 @@ class Column:
 
 
 def read_block(blocks: Cursor, dictionaries: list[list[Value]]) -> Iterator[tuple[Any, dict[str, Any], list[Any]]]:
-    """Each record's section, its shape with the positions of its births, and its values."""
+    """Each record's section, its shape with the positions of its births and its `Born`, and its values."""
     start = blocks.read("BlockStart")
     shapes = [blocks.read("Shape") for _ in range(start["shapes"])]
     records, births = read_series(blocks), read_series(blocks)
@@ -97,4 +97,6 @@ def read_block(blocks: Cursor, dictionaries: list[list[Value]]) -> Iterator[tupl
     for shape in (shapes[it] for it in records):
         unchanged = int.from_bytes(shape["unchanged"], "little")
         values = [None if unchanged >> place & 1 else it.read() for place, it in enumerate(columns)]
-        yield start["section"], shape | {"births": list(itertools.islice(births, shape["births"]))}, values
+        carried = {"births": list(itertools.islice(births, shape["births"]))}
+        carried["born"] = values.pop() if start["mark"] == 65 else ("Null", ())
+        yield start["section"], shape | carried, values

@@ -1,4 +1,6 @@
-//! Public-key work in bulk: a page of signatures, or a store's key for every device.
+//! Work in bulk on other cores: a page of signatures, a store's key for every device, or a stage of a load.
+
+use std::sync::{Arc, Mutex, PoisonError};
 
 /// Maps items that each cost a signature's time, in order. Without the `parallel` feature it stays
 /// on this thread.
@@ -49,4 +51,58 @@ fn few_threads() -> Option<&'static rayon::ThreadPool> {
         builder.build().ok()
     });
     POOL.as_ref()
+}
+
+/// Work that one of those few threads does while its owner goes on.
+///
+/// If none has begun it by the time that its result is wanted, the owner does it. So it never waits for a busy pool, and it
+/// gives the same result on a platform with no threads.
+///
+/// ```
+/// let sum = circlestore_protocol::Underway::start(|| (1..=10).sum::<u32>());
+/// assert_eq!(sum.finish(), 55);
+/// ```
+pub struct Underway<T>(Arc<Mutex<Stage<T>>>);
+
+/// Whoever does the work holds the lock meanwhile.
+enum Stage<T> {
+    Due(Box<dyn FnOnce() -> T + Send>),
+    /// A panic is passed on to the owner.
+    #[cfg(feature = "parallel")]
+    Done(std::thread::Result<T>),
+    Taken,
+}
+
+impl<T: Send + 'static> Underway<T> {
+    /// Hands the work to the pool. Dropping the result gives it up, unless it has begun.
+    pub fn start(work: impl FnOnce() -> T + Send + 'static) -> Self {
+        let stage = Arc::new(Mutex::new(Stage::Due(Box::new(work))));
+        #[cfg(feature = "parallel")]
+        if let Some(pool) = few_threads().filter(|it| it.current_num_threads() > 1) {
+            let wanted = Arc::downgrade(&stage);
+            pool.spawn_fifo(move || {
+                if let Some(stage) = wanted.upgrade()
+                    && let Ok(mut stage) = stage.try_lock()
+                    && let Stage::Due(work) = std::mem::replace(&mut *stage, Stage::Taken)
+                {
+                    *stage =
+                        Stage::Done(std::panic::catch_unwind(std::panic::AssertUnwindSafe(work)));
+                }
+            });
+        }
+        Self(stage)
+    }
+
+    /// Waits for the result.
+    pub fn finish(self) -> T {
+        let mut stage = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        match std::mem::replace(&mut *stage, Stage::Taken) {
+            Stage::Due(work) => work(),
+            #[cfg(feature = "parallel")]
+            Stage::Done(outcome) => {
+                outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+            }
+            Stage::Taken => unreachable!("only its owner takes the result, and only once"),
+        }
+    }
 }

@@ -81,7 +81,7 @@ pub use checkpoint::{Chunk, CircleGap, Manifest, Offer, OfferTerms, Vouch};
 pub use chunk_grant::{ChunkGrant, ChunkPath};
 pub use code::{BadCode, Code, CodeKind};
 pub use compose::{Composer, Intent, Unready, UnsealedPart};
-pub use cores::{map_batches_on_a_few_cores, map_on_all_cores};
+pub use cores::{Underway, map_batches_on_a_few_cores, map_on_all_cores};
 pub use denial::{Denial, Rejection};
 pub use entry::{Body, Entry, Part, PartSlot, Stamp, Submission, VerifiedEntry, Write, WriteKind};
 pub use extended::Extended;

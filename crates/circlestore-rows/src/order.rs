@@ -1,5 +1,8 @@
 //! The order of a table's primary key, as bytes that can be compared without SQLite.
 
+use std::ffi::CStr;
+
+use rusqlite::types::ValueRef;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -64,6 +67,25 @@ impl SortKey {
         Some(values)
     }
 
+    /// Starts again, with these bytes before the first value.
+    pub(crate) fn restart(&mut self, start: &[u8]) {
+        start.clone_into(&mut self.0);
+    }
+
+    pub(crate) fn push_byte(&mut self, byte: u8) {
+        self.0.push(byte);
+    }
+
+    /// Whether [`take_exact`] gives back just this value.
+    pub(crate) fn keeps_exactly(value: &Value, collation: Collation) -> bool {
+        match value {
+            Value::Null | Value::Integer(_) => true,
+            Value::Real(_) => false,
+            Value::Text(text) => collation == Collation::Binary && !text.contains('\0'),
+            Value::Blob(bytes) => !bytes.contains(&0),
+        }
+    }
+
     pub(crate) fn push(&mut self, value: &Value, collation: Collation) {
         match canonical(value, collation).as_ref().unwrap_or(value) {
             Value::Null => self.0.push(NULL),
@@ -99,6 +121,25 @@ impl SortKey {
             self.0.extend(bytes);
         }
         self.0.extend([0, 0]);
+    }
+}
+
+/// Takes the first value from a key's bytes, without copying it. The key must [keep it exactly](SortKey::keeps_exactly).
+pub(crate) fn take_exact<'k>(rest: &mut &'k [u8]) -> Option<ValueRef<'k>> {
+    let class = *rest.split_off_first()?;
+    if let TEXT | BLOB = class {
+        let bytes = CStr::from_bytes_until_nul(rest).ok()?.to_bytes();
+        *rest = rest.get(bytes.len() + 2..)?;
+        return Some(if class == TEXT {
+            ValueRef::Text(bytes)
+        } else {
+            ValueRef::Blob(bytes)
+        });
+    }
+    match (class == NUMBER).then(|| take_number(rest)) {
+        None => Some(ValueRef::Null),
+        Some(Some(Value::Integer(integer))) => Some(ValueRef::Integer(integer)),
+        Some(_) => None,
     }
 }
 

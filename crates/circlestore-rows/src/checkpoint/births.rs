@@ -3,20 +3,23 @@
 //! A page of births is little but keys, and a checkpoint has those keys anyway. So its writer leaves such a page out,
 //! and gives each key's record the position of its birth. A loader sorts the births back into the order of the log,
 //! together with the other pages, and builds the hash chain last.
+//!
+//! If the app chose the keys, the write's pages begin with as many *twins*. Those have a hash of each key, and say that it had no
+//! [`Born`](crate::Born) on record before. One record stands for them all.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{Audience, Position};
 
-use super::load::MISSHAPEN;
 use crate::{
     Error, Result, Rows, Value,
     key::{Key, canonical},
     order::SortKey,
     schema::{Collation, Table, TableId},
     state::{
+        born::name_in_history,
         catalog::Catalog,
-        index_edits::IndexEdit,
+        index_edits::{DAMAGED, EditBatch},
         reference_history::{EVENTS_IN_A_PAGE, HistoryPage, PageChain, ReferenceHistory},
         sql,
     },
@@ -63,6 +66,8 @@ pub(super) struct Births {
     count: usize,
     /// The place of the page that may continue the last one taken, and the last key of that.
     next: Option<((Position, i64), Key)>,
+    /// The place after the twins and the births that were last taken together.
+    twins_end: (Position, i64),
 }
 
 struct TableBirths {
@@ -99,6 +104,7 @@ impl Births {
             tables: tables.filter_map(of_table).collect(),
             count: 0,
             next: None,
+            twins_end: Default::default(),
         }
     }
 
@@ -108,6 +114,9 @@ impl Births {
         place @ (position, ordinal): (Position, i64),
         body: &[u8],
     ) -> Option<usize> {
+        if position == self.twins_end.0 && ordinal < self.twins_end.1 {
+            return Some(EVENTS_IN_A_PAGE / 2);
+        }
         let next = self.next.take().filter(|it| it.0 == place);
         let HistoryPage::Born(mut keys) = postcard::from_bytes(body).ok()? else {
             return None;
@@ -131,6 +140,45 @@ impl Births {
             .filter(|_| count == EVENTS_IN_A_PAGE)
             .map(|last| ((position, ordinal + 1), last));
         Some(count)
+    }
+
+    /// Takes the births of the write at `position` if its pages begin with their twins, and a loader would make just those
+    /// pages. `first` is the first of them. [`Self::take_page`] then passes over the others.
+    pub(super) fn take_twins(
+        &mut self,
+        history: ReferenceHistory<'_>,
+        position: Position,
+        first: &[u8],
+    ) -> Result<bool> {
+        if !matches!(postcard::from_bytes(first), Ok(HistoryPage::Reborn(_))) {
+            return Ok(false);
+        }
+        let mut select = history.0.prepare_cached(
+            "SELECT body FROM circlestore__reference_history WHERE position = +? AND ordinal < +? ORDER BY ordinal",
+        )?;
+        let most = (2 * MOST_AT_A_POSITION / EVENTS_IN_A_PAGE) as i64;
+        let pages = select.query_map((sql(position), most), |row| row.get(0))?;
+        let pages: Vec<Vec<u8>> = pages.collect::<Result<_, _>>()?;
+        let keys_of = |page: &Vec<u8>| match postcard::from_bytes(page) {
+            Ok(HistoryPage::Born(keys)) => keys,
+            _ => Vec::new(),
+        };
+        let keys = BTreeSet::from_iter(pages.iter().flat_map(keys_of));
+        let made = Vec::from_iter(pages_of(&Vec::from_iter(keys.iter().cloned()), true));
+        let values: Option<Vec<_>> = keys.iter().map(|it| self.value_of(it)).collect();
+        let fits =
+            !made.is_empty() && pages.starts_with(&made) && self.count + keys.len() <= MOST_BIRTHS;
+        let (Some(values), Ok(distance), true) =
+            (values, u32::try_from(position.0 - self.horizon.0), fits)
+        else {
+            return Ok(false);
+        };
+        for (table, value) in values {
+            (self.tables.entry(table)).and_modify(|it| it.births.push((value, distance)));
+        }
+        self.count += keys.len();
+        self.twins_end = (position, made.len() as i64);
+        Ok(true)
     }
 
     fn value_of(&self, key: &Key) -> Option<(TableId, BornValue)> {
@@ -180,6 +228,23 @@ impl Births {
     }
 }
 
+/// The first pages of a write that gave birth to these keys, which are in order.
+fn pages_of(keys: &[Key], has_twins: bool) -> impl Iterator<Item = Vec<u8>> {
+    let twin = |keys: &[Key]| {
+        HistoryPage::Reborn(keys.iter().map(|it| (name_in_history(it), None)).collect())
+    };
+    let twins = keys
+        .chunks(EVENTS_IN_A_PAGE)
+        .filter(move |_| has_twins)
+        .map(twin);
+    let births = keys
+        .chunks(EVENTS_IN_A_PAGE)
+        .map(|it| HistoryPage::Born(it.to_vec()));
+    twins
+        .chain(births)
+        .map(|it| pack(Vec::with_capacity(768), &it))
+}
+
 /// The births that a loader has read in this step, as each position's keys.
 #[derive(Default)]
 pub(super) struct ReadBirths {
@@ -201,8 +266,12 @@ impl ReadBirths {
     }
 
     pub(super) fn set_aside(&mut self, rows: &mut Rows) -> Result<()> {
-        let mut all = std::mem::take(self).keys.into_iter();
-        all.try_for_each(|(position, keys)| set_aside(rows, (position, KEYS), keys))
+        let (mut edits, mut target) = (EditBatch::default(), rows.load_target());
+        for (position, keys) in std::mem::take(self).keys {
+            push_edit(&mut edits, (position, KEYS), &keys);
+        }
+        let connection = target.tables().connection();
+        target.index_edits().add(connection, edits)
     }
 }
 
@@ -210,46 +279,36 @@ impl ReadBirths {
 pub(super) const HISTORY: u32 = u32::MAX;
 /// In the place of a page's ordinal, this marks some keys that were born.
 const KEYS: i64 = -1;
+/// The ordinal of the record which says that a position's births have twins.
+pub(super) const TWINS: i64 = -2;
 
 /// Keeps a page until the rows have been read.
-pub(super) fn set_aside(
-    rows: &mut Rows,
-    (position, ordinal): (i64, i64),
-    body: Vec<u8>,
-) -> Result<()> {
-    let edit = IndexEdit {
-        index: HISTORY,
-        is_insert: true,
-        entry: vec![position.into(), ordinal.into(), body.into()],
-    };
+pub(super) fn set_aside(rows: &mut Rows, place: (i64, i64), body: &[u8]) -> Result<()> {
+    let mut edits = EditBatch::default();
+    push_edit(&mut edits, place, body);
     let mut target = rows.load_target();
     let connection = target.tables().connection();
-    let key = sort_key(&edit).ok_or(MISSHAPEN)?;
-    (target.index_edits()).push(
-        connection,
-        &key,
-        (HISTORY, true, &Vec::from_iter(&edit.entry)),
-    )
+    target.index_edits().add(connection, edits)
 }
 
-fn parts(edit: &IndexEdit) -> Option<(i64, i64, &[u8])> {
-    match &edit.entry[..] {
-        [
-            Value::Integer(position),
-            Value::Integer(ordinal),
-            Value::Blob(body),
-        ] => Some((*position, *ordinal, body)),
-        _ => None,
-    }
+/// Only one page of each place is kept, but all the keys that were born. So those are a part of the edit's key.
+fn push_edit(edits: &mut EditBatch, (position, ordinal): (i64, i64), body: &[u8]) {
+    let place = [position, ordinal].map(|it| (it ^ i64::MIN).to_be_bytes());
+    let (born, page) = body.split_at(if ordinal == KEYS { body.len() } else { 0 });
+    edits.push(
+        &[&HISTORY.to_be_bytes(), place.as_flattened(), born].concat(),
+        page,
+    );
 }
 
-pub(super) fn sort_key(edit: &IndexEdit) -> Option<SortKey> {
-    let mut key = SortKey::of_binary(&i64::from(HISTORY).into());
-    let count = if parts(edit)?.1 == KEYS { 3 } else { 2 };
-    edit.entry[..count]
-        .iter()
-        .for_each(|it| key.push(it, Collation::Binary));
-    Some(key)
+/// The position, the ordinal and the body of an edit that was set aside.
+pub(super) fn parts<'e>((key, rest): (&'e [u8], &'e [u8])) -> Option<(i64, i64, &'e [u8])> {
+    let (position, key) = key
+        .strip_prefix(&HISTORY.to_be_bytes())?
+        .split_first_chunk()?;
+    let (ordinal, born) = key.split_first_chunk()?;
+    let [position, ordinal] = [position, ordinal].map(|it| i64::from_be_bytes(*it) ^ i64::MIN);
+    Some((position, ordinal, if ordinal == KEYS { born } else { rest }))
 }
 
 /// Appends what has been set aside to the reference history.
@@ -259,6 +318,7 @@ pub(super) struct Chaining<'a> {
     /// Of the position in hand: the keys that are in no page yet, and the number of the pages that have been made.
     keys: BTreeSet<Key>,
     pages: i64,
+    has_twins: bool,
 }
 
 impl<'a> Chaining<'a> {
@@ -268,17 +328,17 @@ impl<'a> Chaining<'a> {
             history,
             keys: BTreeSet::new(),
             pages: 0,
+            has_twins: false,
         })
     }
 
-    /// Returns whether that completes a position, so that a step may end here.
-    pub(super) fn add(&mut self, edit: &IndexEdit, next: Option<&IndexEdit>) -> Result<bool> {
-        const DAMAGED: Error = Error::Damaged("record of an import");
-        let (at, ordinal, mut body) = parts(edit).ok_or(DAMAGED)?;
-        let (position, next) = (
-            Position(at.cast_unsigned()),
-            next.and_then(parts).filter(|it| it.0 == at),
-        );
+    /// Returns whether that completes a position, so that a step may end here. `next` is the place of the next edit.
+    pub(super) fn add(
+        &mut self,
+        (at, ordinal, mut body): (i64, i64, &[u8]),
+        next: Option<(i64, i64)>,
+    ) -> Result<bool> {
+        let (position, next) = (Position(at.cast_unsigned()), next.filter(|it| it.0 == at));
         // Runs can overlap, so a key may come twice, or both in a page and in a record.
         while ordinal == KEYS && !body.is_empty() {
             let (key, rest) = postcard::take_from_bytes(body).or(Err(DAMAGED))?;
@@ -290,22 +350,21 @@ impl<'a> Chaining<'a> {
                 "its records have too many births at one position",
             ));
         }
-        if ordinal >= self.pages {
+        if ordinal == TWINS {
+            self.has_twins = true;
+        } else if ordinal >= self.pages {
             self.head = self.history.append(self.head, (position, ordinal), body)?;
         } else if next.is_none_or(|it| it.1 != KEYS) {
-            let mut keys = std::mem::take(&mut self.keys).into_iter();
-            while keys.len() > 0 {
-                let page = HistoryPage::Born(keys.by_ref().take(EVENTS_IN_A_PAGE).collect());
-                self.head = self.history.append(
-                    self.head,
-                    (position, self.pages),
-                    &pack(Vec::new(), &page),
-                )?;
+            for page in pages_of(
+                &Vec::from_iter(std::mem::take(&mut self.keys)),
+                self.has_twins,
+            ) {
+                self.head = (self.history).append(self.head, (position, self.pages), &page)?;
                 self.pages += 1;
             }
         }
         if next.is_none() {
-            self.pages = 0;
+            (self.pages, self.has_twins) = (0, false);
         }
         Ok(next.is_none())
     }

@@ -5,8 +5,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use circlestore_protocol::{Audience, Position};
 
 use super::{
-    births::Births,
+    births::{Births, TWINS},
     block::{self, BlockWriter, Dictionaries, KnownValues, Slice},
+    borns::{BornColumn, RebornRows},
     compressors::Compressors,
     padding::PaddedRun,
     section::Section,
@@ -18,6 +19,7 @@ use crate::{
     order::SortKey,
     schema::{LATEST, TableId},
     state::{
+        born,
         changes::{Bookmark, ChangedColumns},
         deleted_parents::CARRIED_BYTES,
         deletions::carrying,
@@ -32,6 +34,9 @@ use crate::{
 /// A slice ends at this many bytes before compression, or this many records.
 const SLICE_BYTES: usize = 512 << 10;
 const SLICE_RECORDS: usize = 8192;
+/// A delta checkpoint's first slices are short. A loader merges many such runs, and can do nothing until it has a chunk of each.
+const SHORT_SLICES: usize = 16;
+const SHORT_SLICE_RECORDS: usize = 2048;
 /// The changed keys that one slice sorts.
 const SLICE_KEYS: usize = 40_000;
 
@@ -55,6 +60,7 @@ struct RunWriter {
     /// Set while a delta checkpoint has changed keys to collect.
     bookmark: Option<Bookmark>,
     changed: BTreeMap<TableId, BTreeMap<SortKey, ChangedColumns>>,
+    reborn: RebornRows,
     /// `None` once it is complete.
     section: Option<Section>,
     /// The key of the section's last record.
@@ -63,6 +69,7 @@ struct RunWriter {
     last_version: Option<Versioned>,
     rows: u64,
     slice_records: usize,
+    slices: usize,
     tells_spanning: bool,
     /// Rows are written with the columns that their table had here.
     columns_at: Position,
@@ -83,6 +90,11 @@ pub(super) struct Room {
 }
 
 impl Room {
+    /// Counts a record that has been read and left out, so that a slice still ends in time.
+    pub(super) fn pass_one(&mut self) {
+        self.records = self.records.saturating_sub(1);
+    }
+
     pub(super) fn is_full(&self) -> bool {
         self.block.records() >= self.records || self.block.bytes() >= self.bytes
     }
@@ -196,12 +208,14 @@ impl RunWriter {
             lost_after: from.unwrap_or_default(),
             bookmark: from.map(Bookmark::after),
             changed: BTreeMap::new(),
+            reborn: RebornRows::default(),
             section: Some(Section::FullCheckpoint),
             last: None,
             compressors: Compressors::default(),
             last_version: None,
             rows: 0,
             slice_records: SLICE_RECORDS,
+            slices: 0,
             tells_spanning: false,
             columns_at: LATEST,
             padded: None,
@@ -238,6 +252,10 @@ impl RunWriter {
             return Ok(VecDeque::new());
         }
         let (mut blocks, mut records) = (Slice::default(), self.slice_records);
+        self.slices += 1;
+        if self.from.is_some() && self.slices <= SHORT_SLICES {
+            records = records.min(SHORT_SLICE_RECORDS);
+        }
         while let Some(section) = self
             .section
             .filter(|_| blocks.bytes().len() < SLICE_BYTES && records > 0)
@@ -309,6 +327,10 @@ impl RunWriter {
             let (keys, is_last) = rows.next_changes(self.audience, bookmark)?;
             collected += keys.len();
             for (table, key, columns) in keys {
+                let place = (rows.tables(), self.audience);
+                if table == born::TABLE && self.reborn.take(place, &key, &mut self.changed) {
+                    continue;
+                }
                 let keys = self.changed.entry(table).or_default();
                 keys.entry(key).or_insert(columns).add(columns);
             }
@@ -372,6 +394,10 @@ impl RunWriter {
                     audience: self.audience,
                     columns_at: self.columns_at,
                     births: self.births.as_mut(),
+                    borns: match self.from {
+                        None => BornColumn::of_all_rows(rows.tables(), self.audience, id)?,
+                        Some(_) => self.reborn.of(id),
+                    },
                     room,
                 };
                 match (self.from, self.changed.get_mut(&id)) {
@@ -452,7 +478,7 @@ impl RunWriter {
         after: Position,
         room: &mut Room,
     ) -> Result<()> {
-        self.write_selected(rows, select, (after, self.through), room, |_| None)
+        self.write_selected(rows, select, (after, self.through), room, |_, _| Ok(None))
     }
 
     /// Like rows, they are written as they are when their slice is read.
@@ -474,18 +500,18 @@ impl RunWriter {
             &select,
             (Position::START, changed_after),
             room,
-            |_| None,
+            |_, _| Ok(None),
         )
     }
 
-    /// `take` may keep a record out of the block. It then says how many keys that had.
+    /// `take` may keep a record out of the block, and put another there. It then says how many keys that had.
     fn write_selected(
         &mut self,
         rows: &Rows,
         select: &str,
         (after, bound): (Position, Position),
         room: &mut Room,
-        mut take: impl FnMut(&[Value]) -> Option<usize>,
+        mut take: impl FnMut(&[Value], &mut BlockWriter) -> Result<Option<usize>>,
     ) -> Result<()> {
         let last = self
             .last
@@ -495,7 +521,7 @@ impl RunWriter {
         let params = (self.audience.to_string(), &last[0], &last[1], sql(bound));
         for record in select.query_and_then(params, read_row)? {
             let record = record?;
-            match take(&record) {
+            match take(&record, &mut room.block)? {
                 Some(keys) => room.records = room.records.saturating_sub(keys.div_ceil(4)),
                 None => room.block.push(false, &record),
             }
@@ -518,13 +544,22 @@ impl RunWriter {
             REFERENCE_HISTORY,
             (self.horizon, self.through),
             room,
-            |page| match page {
-                [
+            |page, block| {
+                let [
                     Value::Integer(position),
                     Value::Integer(ordinal),
                     Value::Blob(body),
-                ] => births.take_page((Position(position.cast_unsigned()), *ordinal), body),
-                _ => None,
+                ] = page
+                else {
+                    return Ok(None);
+                };
+                let place = (Position(position.cast_unsigned()), *ordinal);
+                if *ordinal == 0
+                    && births.take_twins(ReferenceHistory(rows.connection()), place.0, body)?
+                {
+                    block.push(false, &[(*position).into(), TWINS.into(), Value::Null]);
+                }
+                Ok(births.take_page(place, body))
             },
         )?;
         if !room.is_full() {

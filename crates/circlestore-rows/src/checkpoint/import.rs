@@ -151,6 +151,7 @@ impl Import {
         let step = self.merge_records(rows, chunks, &mut births)?;
         self.load.insert_waiting(rows)?;
         births.set_aside(rows)?;
+        (self.load.tally.finish(rows, self.load.audience)).map_err(super::load::blame)?;
         if step != ImportStep::Done {
             return Ok(step);
         }
@@ -232,7 +233,7 @@ impl Import {
 
     /// Returns where its records have their key.
     fn enter_section(
-        &self,
+        &mut self,
         rows: &Rows,
         section: Section,
     ) -> Result<(Section, Vec<KeyColumn>, Option<TableInHand>)> {

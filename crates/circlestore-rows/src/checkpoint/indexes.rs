@@ -11,28 +11,34 @@
 //! index, or with a search index, keeps its indexes up row by row, unless all its rows are being
 //! loaded. Then that index and the later ones are dropped, and created again. With a search index, all are.
 
-use rusqlite::{Connection, params_from_iter};
+use std::sync::Arc;
+
+use rusqlite::{
+    Connection, params_from_iter,
+    types::{ToSqlOutput, ValueRef},
+};
 use serde::{Deserialize, Serialize};
 
 use super::{
     births::{self, Chaining, HISTORY},
     inserts::{Inserts, ROWS_A_STATEMENT},
+    tally::{Loaded, Tally},
 };
 use crate::{
     Error, Result, Rows, Value,
-    order::SortKey,
+    order::{SortKey, take_exact},
     schema::{
         Collation, ColumnId, Rowid, Table, TableId, quote, rowid_ranges, without_primary_key,
     },
     state::{
         edit::{RowEdit, refusal},
         imposters::{IMPOSTER, KeyIndex},
-        index_edits::{IndexEdit, SortedEdits, UnsortedEdits},
+        index_edits::{DAMAGED, EditBatch, SortedEdits},
         reference_history::ReferenceHistory,
         statements::Statements,
         tables::{Tables, primary_key, stored_values},
     },
-    value::{Row, memory_of},
+    value::{Row, pack},
 };
 
 /// The indexes that an import has left for later.
@@ -57,15 +63,23 @@ struct BareTable {
     /// Its indexes are the last ones, from this one on.
     first_index: usize,
     #[serde(skip)]
+    indexes: Option<Arc<BareIndexes>>,
+    #[serde(skip)]
     statements: Option<Statements>,
     #[serde(skip)]
     inserts: Option<Inserts>,
     /// New rows that have yet to be inserted. There are none between steps.
     #[serde(skip)]
-    waiting: Vec<RowEdit>,
+    waiting: Vec<Loaded>,
 }
 
-#[derive(Serialize, Deserialize)]
+/// The indexes of the table that is being written alone, each with its place among the import's.
+pub(super) struct BareIndexes(Vec<(u32, Index)>);
+
+/// The rowid of a row that has been written alone, and the indexes that are owed its edit.
+pub(super) type Owed = (i64, Arc<BareIndexes>);
+
+#[derive(Clone, Serialize, Deserialize)]
 struct Index {
     name: String,
     /// The indexed columns, and then the rowid or the rest of the primary key.
@@ -75,7 +89,7 @@ struct Index {
     is_unique: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Term {
     /// `None` for a rowid that is not the key.
     column: Option<ColumnId>,
@@ -129,6 +143,7 @@ impl DeferredIndexes {
                     },
                     key,
                     first_index: self.indexes.len(),
+                    indexes: None,
                     statements: None,
                     inserts: None,
                     waiting: Vec::new(),
@@ -174,57 +189,56 @@ impl DeferredIndexes {
 
     /// Makes an edit that must keep every rule by itself. If its table's indexes are left for later,
     /// so is the rule that their values are unique.
-    pub(crate) fn write(
-        &mut self,
-        tables: Tables<'_>,
-        noted: &mut UnsortedEdits,
-        edit: &RowEdit,
-    ) -> Result<()> {
+    pub(super) fn write(&mut self, tables: Tables<'_>, edit: &RowEdit) -> Result<Option<Owed>> {
         let Some(bare) = self.table.as_mut().filter(|it| it.id == edit.table) else {
-            return tables.write_one(edit);
+            return tables.write_one(edit).map(|()| None);
         };
-        let (table, first_index) = (&tables.catalog().schema()[bare.id], bare.first_index);
+        let (table, indexes) = (
+            &tables.catalog().schema()[bare.id],
+            bare.indexes(&self.indexes),
+        );
         let statements = bare.statements(tables);
-        let is_edited = |(_, index): &(u32, &Index)| match (&edit.old, &edit.new) {
-            (Some(old), Some(new)) => {
-                (index.terms.iter().flat_map(|it| it.column)).any(|id| old[id] != new[id])
-            }
-            _ => true,
-        };
-        let mut edited = (0..).zip(&self.indexes).skip(first_index).filter(is_edited);
-        let needs_rowid = table.rowid == Rowid::Local && edited.clone().next().is_some();
-        let old_rowid = match edit.old.as_ref().filter(|_| needs_rowid) {
+        let is_owed = indexes.0.iter().any(|(_, it)| it.is_changed_by(edit));
+        let old_rowid = match edit
+            .old
+            .as_ref()
+            .filter(|_| is_owed && table.rowid == Rowid::Local)
+        {
             Some(old) => tables.rowid(statements, primary_key(table, old))?,
             None => None,
         };
         tables.write_one_by(statements, edit)?;
         let rowid = old_rowid.unwrap_or_else(|| tables.connection().last_insert_rowid());
-        edited.try_for_each(|it| note_edits(tables.connection(), noted, it, edit, rowid))
+        Ok(is_owed.then_some((rowid, indexes)))
+    }
+
+    fn write_now(&mut self, tables: Tables<'_>, tally: &mut Tally, edit: Loaded) -> Result<()> {
+        let owed = self.write(tables, &edit.0)?;
+        tally.add_edit(edit, owed);
+        Ok(())
     }
 
     /// As [`Self::write`], for a new row that no later record will look for. It may wait for [`Self::insert_waiting`].
-    pub(crate) fn insert(
+    pub(super) fn insert(
         &mut self,
         tables: Tables<'_>,
-        noted: &mut UnsortedEdits,
-        edit: RowEdit,
+        tally: &mut Tally,
+        edit: Loaded,
     ) -> Result<()> {
-        let Some(bare) = self.table.as_mut().filter(|it| it.id == edit.table) else {
-            return tables.write_one(&edit);
+        let Some(bare) = self.table.as_mut().filter(|it| it.id == edit.0.table) else {
+            return self.write_now(tables, tally, edit);
         };
+        bare.waiting
+            .reserve(4 * ROWS_A_STATEMENT - bare.waiting.len());
         bare.waiting.push(edit);
         if bare.waiting.len() >= 4 * ROWS_A_STATEMENT {
-            self.insert_waiting(tables, noted)?;
+            self.insert_waiting(tables, tally)?;
         }
         Ok(())
     }
 
     /// Comes at the end of each step, and before another table's indexes are deferred.
-    pub(crate) fn insert_waiting(
-        &mut self,
-        tables: Tables<'_>,
-        noted: &mut UnsortedEdits,
-    ) -> Result<()> {
+    pub(super) fn insert_waiting(&mut self, tables: Tables<'_>, tally: &mut Tally) -> Result<()> {
         let Some(bare) = self.table.as_mut().filter(|it| !it.waiting.is_empty()) else {
             return Ok(());
         };
@@ -239,33 +253,34 @@ impl DeferredIndexes {
         }
         // SQLite numbers the rows on from there, unless it runs out of numbers.
         if largest > i64::MAX / 2 {
-            return edits
-                .iter()
-                .try_for_each(|it| self.write(tables, noted, it));
+            return (edits.into_iter()).try_for_each(|it| self.write_now(tables, tally, it));
         }
         // The first row starts this device's range, and SQLite numbers the others on from there.
         if table.rowid == Rowid::Local && largest < rowid_ranges::RANGES.start {
-            let mut edits = edits;
-            bare.waiting = edits.split_off(1);
-            self.write(tables, noted, &edits[0])?;
-            return self.insert_waiting(tables, noted);
+            bare.waiting = edits;
+            let first = bare.waiting.remove(0);
+            self.write_now(tables, tally, first)?;
+            return self.insert_waiting(tables, tally);
         }
         let inserts = bare.inserts.get_or_insert_with(|| {
             let stored = table.columns.iter().filter(|it| it.is_stored());
             let names = Vec::from_iter(stored.map(|it| quote(&it.name)));
             Inserts::new(&format!("{name} ({})", names.join(", ")), names.len())
         });
-        inserts.run(connection, &edits, |it| {
-            it.new.iter().flat_map(|row| stored_values(table, row))
+        inserts.run(connection, &edits, |(it, _)| {
+            it.new
+                .iter()
+                .flat_map(|row| stored_values(table, row))
+                .map(Into::into)
         })?;
         if table.rowid == Rowid::Local
             && connection.last_insert_rowid() != largest + edits.len() as i64
         {
             return Err(Error::Damaged("index"));
         }
-        for (edit, rowid) in edits.iter().zip(largest + 1..) {
-            let mut indexes = (0..).zip(&self.indexes).skip(bare.first_index);
-            indexes.try_for_each(|it| note_edits(connection, noted, it, edit, rowid))?;
+        let indexes = bare.indexes(&self.indexes);
+        for (edit, rowid) in edits.into_iter().zip(largest + 1..) {
+            tally.add_edit(edit, Some((rowid, indexes.clone())));
         }
         Ok(())
     }
@@ -294,103 +309,100 @@ impl DeferredIndexes {
         let mut target = rows.load_target();
         let connection = target.tables().connection();
         target.index_edits().flush(connection)?;
-        let indexes = &self.indexes;
-        let key_of = |edit: &IndexEdit| {
-            if edit.index == HISTORY {
-                return births::sort_key(edit);
-            }
-            let index = indexes.get(edit.index as usize)?;
-            (edit.entry.len() == index.terms.len())
-                .then(|| index.key_of((edit.index, edit.is_insert), &edit.entry))
-        };
         let mut in_hand: Option<(u32, IndexStatements)> = None;
-        let (mut entries, mut made) = (Vec::new(), 0);
+        let (mut group, mut made) = (EditBatch::default(), 0);
         while made < limit {
-            let Some(edit) = self.edits.next(rows.connection(), &key_of)? else {
+            let Some((key, _)) = self.edits.peek(rows.connection())? else {
                 return Ok(true);
             };
-            if edit.index == HISTORY {
-                return chain_some(rows.connection(), (edit, &mut self.edits), limit);
+            let start = *key.first_chunk().ok_or(DAMAGED)?;
+            let number = u32::from_be_bytes(start);
+            if number == HISTORY {
+                return chain_some(rows.connection(), &mut self.edits, limit);
             }
-            let index = &indexes[edit.index as usize];
+            let index = self.indexes.get(number as usize).ok_or(DAMAGED)?;
             let (_, statements) = match &mut in_hand {
-                Some(known) if known.0 == edit.index => known,
-                other => other.insert((edit.index, index.declare_imposters(rows)?)),
+                Some(known) if known.0 == number => known,
+                other => other.insert((number, index.declare_imposters(rows)?)),
             };
-            if !edit.is_insert {
-                let mut delete = rows.connection().prepare_cached(&statements.delete)?;
-                if delete.execute(params_from_iter(&edit.entry))? != 1 {
-                    return Err(Error::Damaged("index"));
-                }
-                made += 1;
-                continue;
+            group.clear();
+            while group.len() < 16 * ROWS_A_STATEMENT
+                && let Some((key, rest)) = self.edits.peek(rows.connection())?
+                && key.starts_with(&start)
+            {
+                group.push(key, rest);
+                self.edits.pass();
             }
-            let is_claim = index.is_claimed_by(&edit.entry);
-            let is_alike = |next: &IndexEdit| {
-                next.index == edit.index
-                    && next.is_insert
-                    && index.is_claimed_by(&next.entry) == is_claim
-            };
-            let can_wait = self.edits.peek().is_some_and(is_alike);
-            entries.push(edit.entry);
-            if !can_wait || entries.len() == ROWS_A_STATEMENT {
-                let inserts = if is_claim {
-                    &statements.claims
-                } else {
-                    &statements.inserts
-                };
-                inserts.run(rows.connection(), &entries, |it| it.iter())?;
-                made += entries.len();
-                entries.clear();
-            }
+            index.edit(rows.connection(), statements, &group)?;
+            made += group.len();
         }
         Ok(false)
     }
 }
 
-/// Notes what an edit of the row with this rowid does to one index.
-fn note_edits(
-    connection: &Connection,
-    noted: &mut UnsortedEdits,
-    (number, index): (u32, &Index),
-    edit: &RowEdit,
-    rowid: i64,
-) -> Result<()> {
-    let rowid = Value::from(rowid);
-    for (is_insert, row) in [(false, &edit.old), (true, &edit.new)] {
-        let Some(row) = row else { continue };
-        let entry = Vec::from_iter(
-            index
-                .terms
-                .iter()
-                .map(|it| it.column.map_or(&rowid, |id| &row[id])),
+impl BareIndexes {
+    /// Notes what an edit of the row with this rowid does to them.
+    ///
+    /// Edits sort in the order of their index, or against it where it descends. Among those with the same indexed values the
+    /// deletes come first, so a unique value is free before it is claimed.
+    pub(super) fn note_edits(&self, noted: &mut EditBatch, edit: &RowEdit, rowid: i64) {
+        let (rowid, mut key) = (
+            Value::from(rowid),
+            SortKey::from_bytes(Vec::with_capacity(128)),
         );
-        let key = index.key_of((number, is_insert), entry.iter().copied());
-        noted.push(connection, &key, (number, is_insert, &entry))?;
+        for (number, index) in self.0.iter().filter(|it| it.1.is_changed_by(edit)) {
+            for (is_insert, row) in [(false, &edit.old), (true, &edit.new)] {
+                let Some(row) = row else { continue };
+                let entry =
+                    || (index.terms.iter()).map(|it| it.column.map_or(&rowid, |id| &row[id]));
+                let mut is_exact = true;
+                key.restart(&number.to_be_bytes());
+                for (place, (term, value)) in index.terms.iter().zip(entry()).enumerate() {
+                    key.push(value, term.collation);
+                    is_exact &= SortKey::keeps_exactly(value, term.collation);
+                    if place + 1 == index.indexed {
+                        key.push_byte(is_insert.into());
+                    }
+                }
+                let rest =
+                    (!is_exact).then(|| pack(Vec::new(), &(is_insert, Vec::from_iter(entry()))));
+                noted.push(key.as_bytes(), &rest.unwrap_or_default());
+            }
+        }
     }
-    Ok(())
 }
 
-/// Appends about `limit` pages to the reference history, beginning with `edit`. True once there are no more.
-fn chain_some(
-    connection: &Connection,
-    (mut edit, edits): (IndexEdit, &mut SortedEdits),
-    limit: usize,
-) -> Result<bool> {
+/// Appends about `limit` pages to the reference history. True once there are no more.
+fn chain_some(connection: &Connection, edits: &mut SortedEdits, limit: usize) -> Result<bool> {
     let (mut chaining, mut effort) = (Chaining::new(ReferenceHistory(connection))?, 0);
-    loop {
-        effort += 1 + memory_of(&edit.entry) / 400;
-        if chaining.add(&edit, edits.peek())? && effort >= limit {
+    while let Some(edit) = edits.peek(connection)? {
+        let (position, ordinal, body) = births::parts(edit).ok_or(DAMAGED)?;
+        let body = body.to_vec();
+        edits.pass();
+        let next = edits.peek(connection)?.and_then(births::parts);
+        effort += 1 + body.len() / 400;
+        if chaining.add((position, ordinal, &body), next.map(|it| (it.0, it.1)))? && effort >= limit
+        {
             return Ok(false);
         }
-        match edits.next(connection, &births::sort_key)? {
-            Some(next) => edit = next,
-            None => return Ok(true),
-        }
     }
+    Ok(true)
 }
 
 impl BareTable {
+    fn indexes(&mut self, all: &[Index]) -> Arc<BareIndexes> {
+        let own = || {
+            (0..)
+                .zip(all.iter().cloned())
+                .skip(self.first_index)
+                .collect()
+        };
+        (self
+            .indexes
+            .get_or_insert_with(|| BareIndexes(own()).into()))
+        .clone()
+    }
+
     fn imposter(&self) -> String {
         format!("{IMPOSTER}{}", self.name)
     }
@@ -407,26 +419,85 @@ impl BareTable {
 }
 
 impl Index {
-    /// Edits sort in the order of the index, or against it where it descends. Among those with the
-    /// same indexed values the deletes come first, so a unique value is free before it is claimed.
-    fn key_of<'v>(
-        &self,
-        (number, is_insert): (u32, bool),
-        entry: impl IntoIterator<Item = &'v Value>,
-    ) -> SortKey {
-        let mut key = SortKey::from_bytes(Vec::with_capacity(96));
-        key.push(&i64::from(number).into(), Collation::Binary);
-        for (place, (term, value)) in self.terms.iter().zip(entry).enumerate() {
-            key.push(value, term.collation);
-            if place + 1 == self.indexed {
-                key.push(&i64::from(is_insert).into(), Collation::Binary);
-            }
-        }
-        key
+    fn is_changed_by(&self, edit: &RowEdit) -> bool {
+        let mut columns = self.terms.iter().flat_map(|it| it.column);
+        (edit.old.as_ref().zip(edit.new.as_ref()))
+            .is_none_or(|(old, new)| columns.any(|id| old[id] != new[id]))
     }
 
-    fn is_claimed_by(&self, entry: &Row) -> bool {
-        self.is_unique && !entry[..self.indexed].iter().any(Value::is_null)
+    /// Makes some edits, which are in order.
+    fn edit(
+        &self,
+        connection: &Connection,
+        statements: &IndexStatements,
+        edits: &EditBatch,
+    ) -> Result<()> {
+        let inexact = |(_, rest): (&[u8], &[u8])| {
+            (!rest.is_empty())
+                .then(|| postcard::from_bytes(rest))
+                .transpose()
+        };
+        let inexact: Vec<Option<(bool, Row)>> = edits
+            .iter()
+            .map(inexact)
+            .collect::<Result<_, _>>()
+            .or(Err(DAMAGED))?;
+        let (mut values, mut actions) = (
+            Vec::with_capacity(edits.len() * self.terms.len()),
+            Vec::new(),
+        );
+        for ((key, _), inexact) in edits.iter().zip(&inexact) {
+            let start = values.len();
+            let is_insert = match inexact {
+                Some((is_insert, entry)) if entry.len() == self.terms.len() => {
+                    values.extend(entry.iter().map(ValueRef::from));
+                    *is_insert
+                }
+                Some(_) => return Err(DAMAGED),
+                None => self.read_key(key, &mut values).ok_or(DAMAGED)?,
+            };
+            let is_claim =
+                self.is_unique && !values[start..start + self.indexed].contains(&ValueRef::Null);
+            actions.push(is_insert.then_some(is_claim));
+        }
+        let entries = Vec::from_iter(
+            actions
+                .into_iter()
+                .zip(values.chunks_exact(self.terms.len())),
+        );
+        for alike in entries.chunk_by(|one, other| one.0 == other.0) {
+            if let Some(is_claim) = alike[0].0 {
+                let inserts = if is_claim {
+                    &statements.claims
+                } else {
+                    &statements.inserts
+                };
+                inserts.run(connection, alike, |it| it.1.iter().copied())?;
+                continue;
+            }
+            let mut delete = connection.prepare_cached(&statements.delete)?;
+            for (_, entry) in alike {
+                if delete.execute(params_from_iter(
+                    entry.iter().copied().map(ToSqlOutput::Borrowed),
+                ))? != 1
+                {
+                    return Err(Error::Damaged("index"));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the entry that an edit's key spells exactly, and returns whether the edit inserts it.
+    fn read_key<'k>(&self, key: &'k [u8], values: &mut Vec<ValueRef<'k>>) -> Option<bool> {
+        let (mut rest, mut is_insert) = (key.get(size_of::<u32>()..)?, false);
+        for place in 1..=self.terms.len() {
+            values.push(take_exact(&mut rest)?);
+            if place == self.indexed {
+                is_insert = *rest.split_off_first()? == 1;
+            }
+        }
+        Some(is_insert)
     }
 
     /// A table without a rowid has the same b-tree as an index on its columns. One imposter has all

@@ -3,14 +3,17 @@
 //! Each statement opens its cursors, seeks from the root, and builds a temporary table for any `IN` list of a CHECK.
 //! That costs about as much as appending a row does.
 
-use rusqlite::{Connection, params_from_iter};
+use rusqlite::{
+    Connection, params_from_iter,
+    types::{ToSqlOutput, ValueRef},
+};
 
-use crate::{Error, Result, Value, state::edit::refusal};
+use crate::{Error, Result, state::edit::refusal};
 
 /// With the widest table, this stays under SQLite's limit on parameters.
 pub(super) const ROWS_A_STATEMENT: usize = 16;
 
-/// The inserts into one imposter.
+/// The inserts into one table or imposter.
 pub(super) struct Inserts {
     one: String,
     many: String,
@@ -34,7 +37,7 @@ impl Inserts {
     }
 
     /// Inserts each row's `values`, in order. After an error, roll back.
-    pub(super) fn run<'r, T, V: Iterator<Item = &'r Value>>(
+    pub(super) fn run<'r, T, V: Iterator<Item = ValueRef<'r>>>(
         &self,
         connection: &Connection,
         rows: &'r [T],
@@ -48,7 +51,9 @@ impl Inserts {
             } else {
                 &self.many
             })?;
-            match insert.execute(params_from_iter(group.iter().flat_map(&values))) {
+            match insert.execute(params_from_iter(
+                group.iter().flat_map(&values).map(ToSqlOutput::Borrowed),
+            )) {
                 Ok(count) if count == group.len() => {}
                 Ok(_) => return Err(Error::Damaged("index")),
                 Err(error) => return Err(refusal("a loaded table", error)),

@@ -12,6 +12,7 @@ use super::{
     births::{self, ReadBirths},
     indexes::DeferredIndexes,
     section::{Section, SectionRecord},
+    tally::Tally,
     versions,
 };
 use crate::{
@@ -40,6 +41,8 @@ pub(super) struct SectionLoader {
     /// checkpoint.
     full_checkpoint: Option<Position>,
     pub(super) indexes: DeferredIndexes,
+    #[serde(skip)]
+    pub(super) tally: Tally,
 }
 
 impl SectionLoader {
@@ -50,6 +53,7 @@ impl SectionLoader {
             through,
             full_checkpoint: None,
             indexes: DeferredIndexes::default(),
+            tally: Tally::default(),
         }
     }
 
@@ -74,9 +78,12 @@ impl SectionLoader {
     ) -> Result<()> {
         match section {
             _ if !record.shape.is_whole() => Err(MISSHAPEN),
-            Section::Versions => self
-                .held_through()
-                .and_then(|_| versions::apply(rows, self.audience, &record)),
+            Section::Versions => {
+                self.held_through()?;
+                let revision = versions::apply(rows, self.audience, &record)?;
+                self.tally.add_revision(revision);
+                Ok(())
+            }
             _ if record.shape.deleted => Err(MISSHAPEN),
             _ => self.apply_history(rows, section, record.values),
         }
@@ -98,12 +105,7 @@ impl SectionLoader {
         mut values: Vec<Value>,
     ) -> Result<()> {
         use Value::{Blob, Integer, Null, Text};
-        let [
-            Integer(position @ 0..),
-            Integer(ordinal @ 0..),
-            ref rest @ ..,
-        ] = values[..]
-        else {
+        let [Integer(position @ 0..), Integer(ordinal), ref rest @ ..] = values[..] else {
             return Err(MISSHAPEN);
         };
         let (position, is_store) = (
@@ -116,6 +118,10 @@ impl SectionLoader {
             ));
         }
         match (section, rest) {
+            (Section::ReferenceHistory, [Null]) if is_store && ordinal == births::TWINS => {
+                self.extend_reference_history(rows, (position, ordinal), None)
+            }
+            _ if ordinal < 0 => Err(MISSHAPEN),
             (
                 Section::FullCheckpoint,
                 [
@@ -147,7 +153,7 @@ impl SectionLoader {
                 rows.originals().load_original(position, original)
             }
             (Section::ReferenceHistory, [Blob(body)]) if is_store => {
-                self.extend_reference_history(rows, (position, ordinal), body)
+                self.extend_reference_history(rows, (position, ordinal), Some(body))
             }
             (Section::Conflicts | Section::Lost, _) if position <= self.held_through()? => Ok(()),
             (Section::Deletions, _) => {
@@ -264,11 +270,13 @@ impl SectionLoader {
         &self,
         rows: &mut Rows,
         (position, ordinal): (Position, i64),
-        body: &[u8],
+        page: Option<&[u8]>,
     ) -> Result<()> {
         if position > self.history_held_through()? {
-            HistoryPage::checked(rows.catalog(), body).ok_or(MISSHAPEN)?;
-            births::set_aside(rows, (sql(position), ordinal), body.into())?;
+            if page.is_some_and(|it| HistoryPage::checked(rows.catalog(), it).is_none()) {
+                return Err(MISSHAPEN);
+            }
+            births::set_aside(rows, (sql(position), ordinal), page.unwrap_or_default())?;
         }
         Ok(())
     }

@@ -11,6 +11,9 @@
 //! the digest from what it writes, and ends in
 //! [`Error::BadCheckpoint`](crate::Error::BadCheckpoint) unless that is the stated one.
 //!
+//! A load has three stages: `run_reader`, the tables, and `tally`. Only the second needs the database, and the others run on
+//! other cores where there are some.
+//!
 //! | module | what it knows |
 //! | --- | --- |
 //! | `section` | the kinds of record, and their order |
@@ -22,14 +25,18 @@
 //! | `short_keys` | naming a row by the start of its key |
 //! | `versions` | the records of rows' versions, written and loaded |
 //! | `births` | the reference history's births, as a part of their rows' records |
+//! | `borns` | the identities of rows, likewise |
 //! | `numbers` | the records of authors' sequence numbers |
+//! | `run_reader` | decoding one run, ahead of the merge |
 //! | `merge` | reading several runs as one |
+//! | `tally` | hashing the rows that have been written, and noting their index entries |
 //! | `indexes` | leaving a table's indexes until its rows are loaded |
 //! | `inserts` | several rows by one statement |
 //! | `import`, `load` | the steps of a load, and what each record does |
 
 mod births;
 mod block;
+mod borns;
 mod chunk;
 mod compressors;
 mod export;
@@ -40,10 +47,12 @@ mod load;
 mod merge;
 mod numbers;
 mod padding;
+mod run_reader;
 mod section;
 mod short_keys;
 mod table_loader;
 mod table_records;
+mod tally;
 mod versions;
 
 pub use export::Export;

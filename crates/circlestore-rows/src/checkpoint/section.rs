@@ -46,6 +46,8 @@ pub(super) struct SectionRecord {
     /// The positions at which its key was born, until the merge takes them.
     pub(super) births: Vec<i64>,
     pub(super) values: Vec<Value>,
+    /// What it says of its key's [`Born`](super::borns), until the merge takes that.
+    pub(super) born: Option<Value>,
 }
 
 impl Section {

@@ -34,12 +34,14 @@ impl KeyFinder {
         let key = keys
             .next()
             .filter(|it| it.collation == Collation::Binary && keys.next().is_none())?;
+        // Without the plus signs SQLite would compile it again for each key, to weigh the bound values.
         let (term, own) = (table.key_term(key), in_audience(table));
+        let own = own.strip_suffix('?')?;
         Some(Self {
             column: key.column,
             audience: audience.to_string(),
             select: format!(
-                "SELECT {term} FROM {name} WHERE {own} AND {term} > ? ORDER BY {term} LIMIT 1"
+                "SELECT {term} FROM {name} WHERE {own}+? AND {term} > +? ORDER BY {term} LIMIT 1"
             ),
         })
     }

@@ -4,6 +4,7 @@ use circlestore_protocol::Audience;
 use rusqlite::OptionalExtension;
 
 use super::{
+    borns,
     load::{MISSHAPEN, SectionLoader, blame},
     section::SectionRecord,
     short_keys::KeyFinder,
@@ -11,8 +12,9 @@ use super::{
 use crate::{
     Error, Loss, LossDetail, Result, Rows, Value,
     fold::check_value,
+    key::Key,
     order::SortKey,
-    schema::{LATEST, Reference, Table, TableId},
+    schema::{ColumnId, LATEST, Reference, Table, TableId},
     state::{edit::RowEdit, recent_changes::key_hash, tables::Tables},
     value::{Row, pack},
 };
@@ -22,6 +24,8 @@ pub(super) struct TableInHand {
     id: TableId,
     finder: Option<KeyFinder>,
     has_displaced: bool,
+    /// A row with only the audience and the defaults.
+    blank: Row,
 }
 
 impl TableInHand {
@@ -53,8 +57,9 @@ impl TableInHand {
 }
 
 impl SectionLoader {
-    pub(super) fn take_in_hand(&self, rows: &Rows, id: TableId) -> Result<TableInHand> {
+    pub(super) fn take_in_hand(&mut self, rows: &Rows, id: TableId) -> Result<TableInHand> {
         self.held_through()?;
+        (self.tally).aim_at((rows.catalog().clone(), self.through, self.audience));
         let table = self
             .catalog_in(rows.catalog())
             .schema()
@@ -62,6 +67,7 @@ impl SectionLoader {
             .ok_or(MISSHAPEN)?;
         Ok(TableInHand {
             id,
+            blank: (self.catalog_in(rows.catalog())).blank_row(table, self.audience),
             finder: KeyFinder::new(table, &self.indexes.name_of(table), self.audience),
             has_displaced: self.audience == Audience::Store && rows.tables().has_displaced()?,
         })
@@ -84,18 +90,29 @@ impl SectionLoader {
             self.has_full_checkpoint(),
         );
         let mut records = records.into_iter();
-        let Some(first) = records.next() else {
+        let Some(mut first) = records.next() else {
             return Ok(());
         };
         let (deleted, partial) = (
             first.shape.deleted,
             (!first.shape.is_whole()).then(|| first.clone()),
         );
-        if is_full && (deleted || partial.is_some()) {
+        let (born, is_passed_over) = (first.born.take(), is_full && (deleted || partial.is_some()));
+        if is_passed_over && born.is_none() {
             return Ok(());
         }
-        let mut row = tables.catalog().blank_row(table, self.audience);
-        set_values(table, &mut row, first)?;
+        let row = row_of(table, &in_hand.blank, first)?;
+        let born = born.map(|it| match is_full && !is_passed_over {
+            true => borns::NewBorn::of(it),
+            false => Err(it),
+        });
+        if let Some(Err(value)) = &born {
+            let key = Key::primary(table, &row);
+            (self.tally).add_revision(borns::set(tables.connection(), self.audience, &key, value)?);
+        }
+        if is_passed_over {
+            return Ok(());
+        }
         let key = |row: &Row| SortKey::new(table.sort_columns(), row);
         // Even if the row ends as it began, a write may have changed it from what it was in between.
         if !is_full {
@@ -132,27 +149,26 @@ impl SectionLoader {
         if edit.old == edit.new {
             return Ok(());
         }
-        target.digest(self.audience).follow(tables.catalog(), &edit);
         if is_full {
-            return self.indexes.insert(tables, target.index_edits(), edit);
+            return self
+                .indexes
+                .insert(tables, &mut self.tally, (edit, born.and_then(Result::ok)));
         }
-        match self.indexes.write(tables, target.index_edits(), &edit) {
+        let owed = match self.indexes.write(tables, &edit) {
             Err(Error::Rule(LossDetail {
                 loss: Loss::UniqueTaken,
                 ..
-            })) => lift(tables, edit),
+            })) => lift(tables, edit.clone()).map(|()| None),
             outcome => outcome,
-        }
+        };
+        self.tally.add_edit((edit, None), owed?);
+        Ok(())
     }
 
     /// As [`DeferredIndexes::insert_waiting`](super::indexes::DeferredIndexes::insert_waiting).
-    pub(super) fn insert_waiting(&mut self, rows: &mut Rows) -> Result<()> {
-        let mut target = rows.load_target();
-        let tables = Tables::new(
-            target.tables().connection(),
-            self.catalog_in(target.tables().catalog()),
-        );
-        (self.indexes.insert_waiting(tables, target.index_edits())).map_err(blame)
+    pub(super) fn insert_waiting(&mut self, rows: &Rows) -> Result<()> {
+        let tables = Tables::new(rows.connection(), self.catalog_in(rows.catalog()));
+        (self.indexes.insert_waiting(tables, &mut self.tally)).map_err(blame)
     }
 
     fn check_references(&self, table: &Table, row: &Row) -> Result<()> {
@@ -212,14 +228,42 @@ fn set_values(table: &Table, row: &mut Row, record: SectionRecord) -> Result<()>
             row[id] = value;
         }
     }
+    complete(table, row, columns.next())
+}
+
+/// The same for a blank row. It takes over the record's memory, so this thread allocates none for most rows.
+fn row_of(table: &Table, blank: &Row, record: SectionRecord) -> Result<Row> {
+    let (mut row, count) = (record.values, table.columns.len());
+    let (mut sent, given) = (table.sent_columns(LATEST).peekable(), row.len());
+    let (mut place, mut first_missing) = (0, None);
+    for (id, blank) in blank.iter().enumerate() {
+        match sent.next_if_eq(&id) {
+            Some(_) if place < given => {
+                if record.shape.leaves_out(place) {
+                    row[id].clone_from(blank);
+                }
+                place += 1;
+            }
+            missing => {
+                first_missing = first_missing.or(missing);
+                row.insert(id, blank.clone());
+            }
+        }
+    }
+    match row.len() == count {
+        true => complete(table, &mut row, first_missing).map(|()| row),
+        false => Err(MISSHAPEN),
+    }
+}
+
+/// Follows a record's values. `missing` is the first column for which it had none.
+fn complete(table: &Table, row: &mut Row, missing: Option<ColumnId>) -> Result<()> {
     for (value, column) in row.iter_mut().zip(&table.columns) {
         if column.place.is_none() {
             *value = Value::Null;
         }
     }
-    let too_short = columns
-        .next()
-        .is_some_and(|id| table.columns[id].since == table.since);
+    let too_short = missing.is_some_and(|id| table.columns[id].since == table.since);
     match too_short || table.sort_columns().any(|key| row[key.column].is_null()) {
         true => Err(MISSHAPEN),
         false => Ok(()),

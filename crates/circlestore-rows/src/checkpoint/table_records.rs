@@ -7,6 +7,7 @@ use circlestore_protocol::{Audience, Position};
 use super::{
     births::Births,
     block::Shape,
+    borns::BornColumn,
     export::Room,
     short_keys::{self, KeyFinder},
 };
@@ -25,6 +26,7 @@ pub(super) struct TableRecords<'a> {
     pub audience: Audience,
     pub columns_at: Position,
     pub births: Option<&'a mut Births>,
+    pub borns: BornColumn<'a>,
     pub room: &'a mut Room,
 }
 
@@ -33,31 +35,30 @@ impl TableRecords<'_> {
     pub(super) fn write_all(&mut self, after: Option<&Row>) -> Result<Option<Row>> {
         let (tables, mut last_deleted) = (self.tables, None);
         let last = tables.scan_in_order(self.table, self.audience, after, |row| {
-            last_deleted = self.write_deleted_before(Some(row));
+            last_deleted = self.write_deleted_before(Some(row))?;
             if last_deleted.is_none() {
-                self.push(Shape::default(), row);
+                self.push(Shape::default(), row)?;
             }
             Ok(!self.room.is_full())
         })?;
-        Ok(last_deleted
-            .or(last)
-            .or_else(|| self.write_deleted_before(None)))
+        match last_deleted.or(last) {
+            None => self.write_deleted_before(None),
+            last => Ok(last),
+        }
     }
 
     /// A key that was born and is gone needs a record for its birth. Returns the last such, if they fill the room.
-    fn write_deleted_before(&mut self, row: Option<&Row>) -> Option<Row> {
-        let column = self.table.sort_columns().next()?.column;
-        loop {
-            let key = self
-                .births
-                .as_ref()?
-                .key_before(self.table.id, row.map(|it| &it[column]))?;
+    fn write_deleted_before(&mut self, row: Option<&Row>) -> Result<Option<Row>> {
+        while let Some((births, key)) = self.births.as_ref().zip(self.table.sort_columns().next())
+            && let Some(key) = births.key_before(self.table.id, row.map(|it| &it[key.column]))
+        {
             let like = self.row_with([key]);
-            self.push(Shape::plain(true), &like);
+            self.push(Shape::plain(true), &like)?;
             if self.room.is_full() {
-                return Some(like);
+                return Ok(Some(like));
             }
         }
+        Ok(None)
     }
 
     /// Takes keys out of `changed`, and writes their rows. Unless they `must_be_whole`, one that has only been updated
@@ -77,9 +78,9 @@ impl TableRecords<'_> {
         {
             let like = self.row_with(key.values().ok_or(Error::Damaged("record of changes"))?);
             match self.tables.row(self.table, &like)? {
-                None => self.push(Shape::plain(true), &like),
+                None => self.push(Shape::plain(true), &like)?,
                 Some(row) if must_be_whole || columns == ChangedColumns::WHOLE_ROW => {
-                    self.push(Shape::default(), &row)
+                    self.push(Shape::default(), &row)?
                 }
                 Some(mut row) => {
                     let mut shape = self.shape_with_only(columns);
@@ -95,7 +96,7 @@ impl TableRecords<'_> {
                         row[finder.column] = start;
                         shape.is_short = true;
                     }
-                    self.push(shape, &row);
+                    self.push(shape, &row)?;
                 }
             }
         }
@@ -124,7 +125,10 @@ impl TableRecords<'_> {
         like
     }
 
-    fn push(&mut self, shape: Shape, row: &Row) {
+    fn push(&mut self, shape: Shape, row: &Row) -> Result<()> {
+        let born = (self.borns).value((self.tables, self.audience), self.table, row)?;
+        // A short key may spell another row's whole one.
+        let born = born.map(|it| if shape.is_short { Value::Null } else { it });
         let births = self.births.as_mut().zip(self.table.sort_columns().next());
         let births = births.and_then(|(births, key)| births.take(self.table.id, &row[key.column]));
         let (key_start, positions) = births.unwrap_or_default();
@@ -134,6 +138,9 @@ impl TableRecords<'_> {
             ..shape
         };
         let values = self.table.sent_columns(self.columns_at).map(|id| &row[id]);
-        self.room.block.push_shaped(shape, &positions, values);
+        self.room
+            .block
+            .push_shaped(shape, &positions, values, born.as_ref());
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Bound};
 
 use circlestore_protocol::{Audience, Position};
 
-use super::{export::Room, load::MISSHAPEN, section::SectionRecord};
+use super::{borns, export::Room, load::MISSHAPEN, section::SectionRecord};
 use crate::{
     Result, Rows, Value,
     order::SortKey,
@@ -26,10 +26,17 @@ pub(super) fn write_all(
     last: &mut Option<Versioned>,
     room: &mut Room,
 ) -> Result<()> {
+    let mut outcome = Ok(());
     Versions(rows.connection()).scan(audience, last.take().as_ref(), |row, version| {
-        push(room, last.insert(row), Some(&version));
-        !room.is_full()
-    })
+        let row = last.insert(row);
+        outcome =
+            borns::is_carried(rows.tables(), row, &version).map(|is_carried| match is_carried {
+                true => room.pass_one(),
+                false => push(room, row, Some(&version)),
+            });
+        outcome.is_ok() && !room.is_full()
+    })?;
+    outcome
 }
 
 /// The same, for these rows only. A version changes only together with its row, and a table's retired key only
@@ -109,7 +116,8 @@ fn push(room: &mut Room, row: &Versioned, version: Option<&Version>) {
     );
 }
 
-pub(super) fn apply(rows: &mut Rows, audience: Audience, record: &SectionRecord) -> Result<()> {
+/// Returns what it has changed, for the digest.
+pub(super) fn apply(rows: &Rows, audience: Audience, record: &SectionRecord) -> Result<Revision> {
     let [Value::Integer(table), Value::Blob(key), body] = &record.values[..] else {
         return Err(MISSHAPEN);
     };
@@ -127,8 +135,5 @@ pub(super) fn apply(rows: &mut Rows, audience: Audience, record: &SectionRecord)
     let versions = Versions(rows.connection());
     let old = versions.get(&row)?;
     versions.set(&row, new.as_ref())?;
-    rows.load_target()
-        .digest(audience)
-        .follow_version(&Revision { row, old, new });
-    Ok(())
+    Ok(Revision { row, old, new })
 }

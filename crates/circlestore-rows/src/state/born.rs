@@ -50,7 +50,7 @@ impl Names {
     }
 }
 
-fn record(audience: Audience, key: &Key) -> Versioned {
+pub(crate) fn record(audience: Audience, key: &Key) -> Versioned {
     Versioned {
         audience,
         table: TABLE,

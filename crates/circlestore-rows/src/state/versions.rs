@@ -56,14 +56,14 @@ impl Version {
     }
 
     /// The form in which a key's [`Names`] are kept.
-    pub(super) fn of_names(names: &Names) -> Self {
+    pub(crate) fn of_names(names: &Names) -> Self {
         Self {
             columns: names.merged.iter().map(|it| (0, it.0)).collect(),
             ..Self::of_retired_key(names.born.0)
         }
     }
 
-    pub(super) fn as_names(&self) -> Names {
+    pub(crate) fn as_names(&self) -> Names {
         Names {
             born: Born(self.inserted_by),
             merged: self.columns.iter().map(|it| Born(it.1)).collect(),

@@ -46,6 +46,9 @@ fn any_statement(rng: &mut Rng) -> String {
             "{} INSERT OR IGNORE INTO shelf SELECT 3 * i - 50, 0 FROM series",
             series(value as usize * 2 + 1)
         ),
+        5 => format!(
+            "REPLACE INTO task (id, b) SELECT id, {value} FROM task WHERE id >= '{id}' LIMIT 2"
+        ),
         4 => format!("DELETE FROM shelf WHERE id > {value}"),
         _ => format!(
             "UPDATE OR IGNORE {table} SET {} = {value} WHERE {some}",
@@ -166,11 +169,85 @@ fn a_new_key_is_sent_once_and_an_update_sends_neither_its_random_bytes_nor_other
     }
 }
 
+#[test]
+fn a_key_that_the_app_has_chosen_costs_a_checkpoint_no_more_than_one_that_the_library_has_made() {
+    let [chosen, made] = [true, false].map(|is_chosen| {
+        let mut keeper = Device::new(&schema(""), &[A]);
+        let id = match is_chosen {
+            true => "format('01900000-0000-7%03x-8', i) || lower(substr(hex(randomblob(2)), 2) || '-' || hex(randomblob(6)))",
+            false => "uuid7()",
+        };
+        let rows = format!("{} SELECT {id} AS id FROM series", series(1000));
+        keeper.write(&format!("INSERT INTO item (id) {rows}"));
+        keeper.write(&format!("INSERT INTO task (audience, id) SELECT $A, id FROM ({rows})"));
+        let (plans, mut newcomer) = ([STORE, A.into()].map(|it| keeper.publish(it, None)), Device::blank(&[A]));
+        for plan in &plans {
+            newcomer.load(plan, ImportMode::Install).unwrap();
+            newcomer.assert_agrees(&keeper, plan.audience);
+        }
+        plans.iter().map(bytes_of).sum::<usize>()
+    });
+    assert!(chosen < made + 2000 / 2, "{chosen} and {made}");
+}
+
+#[test]
+fn a_load_compiles_no_statement_again_for_each_row() {
+    const ROWS: usize = 600;
+    let [mut keeper, mut reader] = [(); 2].map(|()| Device::new(&schema(""), &[A]));
+    for sql in [
+        format!(
+            "INSERT INTO item (id) {} SELECT uuid7() FROM series",
+            series(ROWS)
+        ),
+        "INSERT INTO task (audience, id) SELECT $A, id FROM item".into(),
+        "INSERT INTO note (circle, id, item) SELECT $A, id, id FROM item".into(),
+    ] {
+        reader.fold(&keeper.write(&sql));
+    }
+    let from = keeper.position;
+    [STORE, A.into()]
+        .into_iter()
+        .for_each(|it| keeper.rows.track(it, from).unwrap());
+    keeper.write("UPDATE task SET a = 1");
+    keeper.write("UPDATE item SET a = 1");
+    keeper.write(&format!(
+        "INSERT INTO shelf {} SELECT i, 0 FROM series",
+        series(ROWS)
+    ));
+    for audience in [STORE, A.into()] {
+        take_recompilations(&keeper);
+        let delta = keeper.publish(audience, Some(from));
+        assert!(take_recompilations(&keeper) < ROWS / 10);
+        take_recompilations(&reader);
+        reader.load(&delta, ImportMode::Advance(from)).unwrap();
+        let count = take_recompilations(&reader);
+        assert!(count < ROWS / 10, "{count}");
+    }
+}
+
+/// How often the device's prepared statements have been compiled again since the last call.
+#[allow(unsafe_code)]
+fn take_recompilations(device: &Device) -> usize {
+    use rusqlite::ffi;
+    let (mut statement, mut count) = (std::ptr::null_mut(), 0);
+    loop {
+        // SAFETY: the connection is open, and no statement is finalised meanwhile.
+        unsafe {
+            statement = ffi::sqlite3_next_stmt(device.rows.connection().handle(), statement);
+            if statement.is_null() {
+                return count;
+            }
+            count +=
+                ffi::sqlite3_stmt_status(statement, ffi::SQLITE_STMTSTATUS_REPREPARE, 1) as usize;
+        }
+    }
+}
+
 /// The independent reader has these bytes too.
 #[test]
 fn blocks_keep_their_form() {
     let mut keeper = Device::new(&schema(""), &[]);
-    // From format 9 a block with the rows' identities comes first.
+    // From format 9 a block has a column for its rows' identities.
     let formats = [(Position::START, circlestore_protocol::StoreFormat::EIGHT)];
     keeper.rows.set_formats(&formats).unwrap();
     let id = |start: &str| format!("'01900000-{start}-8000-000000000001'");

@@ -54,6 +54,10 @@ impl KnownValues {
         self
     }
 
+    pub(super) fn keep_columns(&mut self, count: usize) {
+        self.columns.truncate(count);
+    }
+
     pub(super) fn of(&mut self, column: usize) -> &mut Known {
         if column >= self.columns.len() {
             self.columns.resize_with(column + 1, Known::default);

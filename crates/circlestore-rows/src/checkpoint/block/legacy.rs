@@ -96,6 +96,7 @@ impl BlockReader {
             values.push(column.read(chunk)?);
         }
         Some(SectionRecord {
+            born: None,
             shape: Shape::plain(deleted),
             births: Vec::new(),
             values,

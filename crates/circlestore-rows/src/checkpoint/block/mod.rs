@@ -37,6 +37,8 @@ use crate::Value;
 
 /// A block's first byte. That of an earlier format is the number of its section.
 const MARK: u8 = 64;
+/// The same where its last column has its rows' [`Born`s](super::borns).
+const MARK_WITH_BORNS: u8 = 65;
 /// More than any table has had. In format 5 a table could come to have up to three times the checker's
 /// limit, counting those that a rebuild had left out.
 const MAX_COLUMNS: usize = 2048;
@@ -61,6 +63,7 @@ pub(super) struct BlockWriter {
     columns: Vec<ColumnWriter>,
     known: KnownValues,
     bytes: usize,
+    has_borns: bool,
 }
 
 impl BlockWriter {
@@ -74,25 +77,28 @@ impl BlockWriter {
             columns: Vec::new(),
             known: known.worth_keeping_for(section),
             bytes: 0,
+            has_borns: false,
         }
     }
 
     /// Every record has the same number of values.
     pub(super) fn push<'v>(&mut self, deleted: bool, values: impl IntoIterator<Item = &'v Value>) {
-        self.push_shaped(Shape::plain(deleted), &[], values);
+        self.push_shaped(Shape::plain(deleted), &[], values, None);
     }
 
-    /// The same, with the positions of as many births as the shape says.
+    /// The same, with the positions of as many births as the shape says. All the records have a `born`, or none does.
     pub(super) fn push_shaped<'v>(
         &mut self,
         shape: Shape,
         births: &[i64],
         values: impl IntoIterator<Item = &'v Value>,
+        born: Option<&'v Value>,
     ) {
+        self.has_borns = born.is_some();
         let next = self.shapes.len() as i64;
         self.births.extend(births);
         self.bytes += births.len();
-        for (index, value) in values.into_iter().enumerate() {
+        for (index, value) in values.into_iter().chain(born).enumerate() {
             if index == self.columns.len() {
                 self.columns.push(ColumnWriter::new(self.known.of(index)));
             }
@@ -113,12 +119,16 @@ impl BlockWriter {
     }
 
     /// Appends the block, unless it is empty.
-    pub(super) fn finish(self, to: &mut Slice) -> KnownValues {
+    pub(super) fn finish(mut self, to: &mut Slice) -> KnownValues {
         if self.records.is_empty() {
             return self.known;
         }
         to.put(&BlockStart {
-            mark: MARK,
+            mark: if self.has_borns {
+                MARK_WITH_BORNS
+            } else {
+                MARK
+            },
             section: self.section,
             records: self.records.len() as u32,
             shapes: self.shapes.len() as u32,
@@ -130,6 +140,8 @@ impl BlockWriter {
         write_series(to, &self.records);
         write_series(to, &self.births);
         self.columns.iter().for_each(|it| it.finish(to));
+        // A reader forgets the dictionary of a column that a block lacks.
+        self.known.keep_columns(self.columns.len());
         self.known
     }
 }
@@ -149,6 +161,7 @@ enum Layout {
 
 struct StreamsReader {
     left: u32,
+    has_borns: bool,
     /// Where each shape begins.
     shapes: Vec<usize>,
     records: SeriesReader,
@@ -159,7 +172,7 @@ struct StreamsReader {
 impl BlockReader {
     /// `None` unless a block with some records begins at `start`. `dictionaries` are as the run's previous block left them.
     pub(super) fn new(chunk: &[u8], start: usize, dictionaries: &mut Dictionaries) -> Option<Self> {
-        if *chunk.get(start)? != MARK {
+        if ![MARK, MARK_WITH_BORNS].contains(chunk.get(start)?) {
             let reader = legacy::BlockReader::new(chunk, start)?;
             return Some(Self {
                 section: reader.section,
@@ -171,6 +184,7 @@ impl BlockReader {
         let start: BlockStart = source.value()?;
         if !(1..=MAX_RECORDS).contains(&(start.records as usize))
             || start.shapes > start.records
+            || start.mark == MARK_WITH_BORNS && !matches!(start.section, Section::Table(_))
             || start.columns as usize > MAX_COLUMNS
         {
             return None;
@@ -186,6 +200,7 @@ impl BlockReader {
         let columns = columns.map(|it| ColumnReader::new(&mut source, it));
         let reader = StreamsReader {
             left: start.records,
+            has_borns: start.mark == MARK_WITH_BORNS,
             shapes,
             records,
             births,
@@ -231,14 +246,22 @@ impl BlockReader {
         let births = (0..shape.births)
             .map(|_| reader.births.next(chunk))
             .collect::<Option<_>>()?;
-        let mut values = Vec::with_capacity(reader.columns.len());
+        // A row has room for its audience too.
+        let mut values = Vec::with_capacity(reader.columns.len() + 1);
         for (index, column) in reader.columns.iter_mut().enumerate() {
             values.push(match shape.leaves_out(index) {
                 true => Value::Null,
                 false => column.read(chunk, dictionaries.of(index))?,
             });
         }
-        dictionaries.are_bounded().then_some(SectionRecord {
+        let born = match reader.has_borns {
+            true => values.pop().filter(|it| !it.is_null()),
+            false => None,
+        };
+        // A short key stands for any number of rows.
+        let is_sound = dictionaries.are_bounded() && !(shape.is_short && born.is_some());
+        is_sound.then_some(SectionRecord {
+            born,
             shape,
             births,
             values,
