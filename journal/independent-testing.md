@@ -120,6 +120,7 @@ Generated histories found neither. Both came from asking what else now holds the
 | retiring's branch | embedded | 486 | 4, 94 | Nothing was broken. |
 | placement's branch, `--redirects` | six relays | 899 | 14, 193 | P45's exception arose for one write. At least 33 connections were sent to another relay. |
 | 181cac41 with the scheduler, the fold, the loader and folding during loads, `--storm` | cluster | 650 | 16, 187 | P45's exception arose 14 times, for copied devices. Nothing else was broken. |
+| 70ff7e68, `--storm` | cluster | 1,167 | 10, 204 | Nothing was broken. |
 
 The check has about 50 devices, so its `--storm` is one of migrations and churn, and overloads no relay.
 
