@@ -70,12 +70,12 @@ impl From<Born> for Option<[u8; 8]> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct NamedValue {
     /// The table of the row that has the value as its key.
-    table: TableId,
+    pub(crate) table: TableId,
     /// A hash of the columns' numbers. Those outlast a rebuild of the table, which a reference's own number may not.
-    columns: u32,
+    pub(crate) columns: u32,
     /// For a parent, the same of its own columns that the reference leads to.
-    leads_to: u32,
-    born: Born,
+    pub(crate) leads_to: u32,
+    pub(crate) born: Born,
 }
 
 fn hash_of_columns(columns: impl IntoIterator<Item = ColumnId>) -> u32 {
