@@ -224,16 +224,13 @@ impl Follower {
             }
             ConnectionPhase::Open { .. } => {
                 let was_resting = self.syncer.standing() == SyncStatus::Resting;
-                let was_quiet = self.syncer.is_quiet();
                 self.rounds.ask_if_due(&mut self.syncer);
                 let mut outgoing = self.syncer.poll(now)?;
                 let fetches = self.syncer.divert_to_cache(now, &mut outgoing);
                 self.actions
                     .extend(fetches.into_iter().map(HostAction::Fetch));
                 // The time that the relay may stay silent changes here, so it starts again.
-                if was_resting != (self.syncer.standing() == SyncStatus::Resting)
-                    || was_quiet != self.syncer.is_quiet()
-                {
+                if was_resting != (self.syncer.standing() == SyncStatus::Resting) {
                     self.link = ConnectionPhase::Open { heard_at: now };
                 }
                 self.actions.extend(

@@ -81,6 +81,3 @@ pub const FORGOTTEN: usize = 16_384;
 
 /// The most bytes in the roster that a snapshot states. The store's takes about 300 for a device.
 pub const SNAPSHOT_BYTES: usize = 256 << 20;
-
-/// In a store where nothing happens, the heartbeats of live sessions may be so many times as far apart as usual.
-pub const QUIET_HEARTBEATS: u32 = 3;

@@ -454,7 +454,6 @@ pub enum ToDevice {
         /// [`Hello::woke_to_send`]. For a revoked device, its revocation.
         head: Mark,
         /// The longest that the relay will stay silent, in milliseconds.
-        /// After a heartbeat it may be [longer](crate::limits::QUIET_HEARTBEATS), until the device sends something.
         heartbeat_ms: u32,
         /// How long the relay keeps every write, in seconds. Devices keep what undoes a delete, and what
         /// they could give back after a restore, for as long.

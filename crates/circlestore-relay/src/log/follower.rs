@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use circlestore_protocol::{Audience, StoreId, limits};
+use circlestore_protocol::{Audience, StoreId};
 use futures_util::{StreamExt, future::Either};
 use tokio::sync::watch;
 
@@ -28,8 +28,6 @@ const LEAST_TAIL: usize = 24 << 20;
 const TAIL_A_DEVICE: usize = 4 << 10;
 /// A store that dozes still gives up the memory of its tail when others need it.
 const LONGEST_DOZE: Duration = Duration::from_secs(10);
-/// By then every session has had a heartbeat with no news, after which its device bears a longer silence.
-const BEATS_BEFORE_SLOWING: u32 = 6;
 
 pub(crate) struct LogFollower {
     log: Arc<StoreLog>,
@@ -96,12 +94,12 @@ impl LogFollower {
         } = context
             .engine()
             .follow_checked(self.log.id, self.log.head().position);
-        let (mut is_behind, mut is_dozing, mut quiet_beats) = (false, false, 0);
+        let (mut is_behind, mut is_dozing) = (false, false);
         loop {
             let event = tokio::select! {
                 biased;
                 next = batches.next() => Either::Left(next),
-                probe = self.probe(is_behind, &mut is_level, (&mut is_dozing, &mut quiet_beats)) => Either::Right(probe),
+                probe = self.probe(is_behind, &mut is_level, &mut is_dozing) => Either::Right(probe),
             };
             if std::mem::take(&mut is_dozing) {
                 self.in_touch = context.host().now();
@@ -122,20 +120,19 @@ impl LogFollower {
                 return Err(Unserved::Closed);
             }
             self.publish(batch)?;
-            (is_behind, quiet_beats) = (false, 0);
+            is_behind = false;
         }
     }
 
     /// After a quiet beat, whether the engine has records that its stream has not shown.
     ///
     /// It asks for the head unless the engine has said, ever since it last did, that the stream `is_level`. If no
-    /// session needs heartbeats either, the store dozes, and so costs nothing. If some do, and nothing has happened for
-    /// [`BEATS_BEFORE_SLOWING`], it dozes from one slow heartbeat to the next. A device that sends anything ends that.
+    /// session needs heartbeats either, the store dozes, and so costs nothing.
     async fn probe(
         &self,
         was_behind: bool,
         is_level: &mut watch::Receiver<bool>,
-        (is_dozing, quiet_beats): (&mut bool, &mut u32),
+        is_dozing: &mut bool,
     ) -> Result<bool, Unserved> {
         let context = &self.log.context;
         context.host().sleep(context.limits().beat()).await;
@@ -151,30 +148,22 @@ impl LogFollower {
         let has_all_it_knows_of =
             self.log.head().position.0 >= self.log.highest_read.load(Ordering::Relaxed);
         if has_all_it_knows_of && *is_level.borrow() && is_level.has_changed().is_ok_and(|it| !it) {
-            let is_unwatched = self.log.subscribers.get() == 0;
-            *quiet_beats = quiet_beats.saturating_add(1);
-            *is_dozing = (is_unwatched || *quiet_beats > BEATS_BEFORE_SLOWING)
-                && self.log.progress().is_serving;
+            *is_dozing = self.log.subscribers.get() == 0 && self.log.progress().is_serving;
             if *is_dozing {
-                let beat = context.limits().beat();
-                // A heartbeat takes two beats, and one has passed.
-                let slow = beat * (2 * limits::QUIET_HEARTBEATS - 1);
+                // Sessions that were dismissed get a beat's time to see it.
+                let woken = async {
+                    self.log.needs_beats.notified().await;
+                    context.host().sleep(context.limits().beat()).await;
+                };
                 tokio::select! {
                     _ = is_level.changed() => is_level.mark_changed(),
-                    () = self.log.needs_beats.notified() => {
-                        *quiet_beats = 0;
-                        // Sessions that were dismissed get a beat's time to see it.
-                        if is_unwatched || !self.log.progress().is_serving {
-                            context.host().sleep(beat).await;
-                        }
-                    }
-                    () = context.host().sleep(if is_unwatched { LONGEST_DOZE } else { slow }) => {}
+                    () = woken => {}
+                    () = context.host().sleep(LONGEST_DOZE) => {}
                 }
             }
             return Ok(false);
         }
         is_level.mark_unchanged();
-        *quiet_beats = 0;
         let head = context
             .host()
             .within(OUT_OF_TOUCH, self.log.read_head())

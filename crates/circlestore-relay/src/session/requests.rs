@@ -163,8 +163,6 @@ impl Requests {
             .pace_message(message.len(), log.context(), log.id())
             .await;
         self.downlink.note_received(message.len());
-        // A device that has sent something expects the usual heartbeats.
-        log.wake();
         let later = async |question| {
             self.queue_for_data(&self.questions, question).await;
             Ok(Handled::Done)

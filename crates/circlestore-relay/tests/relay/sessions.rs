@@ -336,29 +336,6 @@ fn a_pong_is_followed_by_a_block_through_its_head_even_if_empty() {
 }
 
 #[test]
-fn a_quiet_store_sends_a_third_of_the_heartbeats_until_a_device_sends_something_or_its_engine_is_in_doubt()
- {
-    let mut world = World::new();
-    world.engine.vouch_for_streams(true);
-    let blocks_in = |world: &mut World, millis: u64| {
-        let before = world[ADA].blocks;
-        for _ in 0..millis / 50 {
-            world.pass(50);
-            world.read(ADA);
-        }
-        world[ADA].blocks - before
-    };
-    blocks_in(&mut world, 5_000);
-    (0..4).for_each(|_| assert_eq!(blocks_in(&mut world, 1_500), 1));
-    world.send(ADA, &ToRelay::Ping(1));
-    assert!(blocks_in(&mut world, 1_500) >= 3);
-    blocks_in(&mut world, 5_000);
-    assert_eq!(blocks_in(&mut world, 3_000), 2);
-    world.engine.vouch_for_streams(false);
-    assert!(blocks_in(&mut world, 1_500) >= 3);
-}
-
-#[test]
 fn heartbeats_come_as_promised_but_only_while_the_relay_is_in_touch_with_the_log() {
     let mut world = World::new();
     let Some(ToDevice::Welcome { heartbeat_ms, .. }) = world.reconnect(ADA).pop() else {

@@ -315,14 +315,11 @@ impl<'a> Driver<'a> {
         let mut listening_since = Instant::now();
         loop {
             let was_resting = self.syncer.standing() == SyncStatus::Resting;
-            let was_quiet = self.syncer.is_quiet();
             if let Some(standing) = self.step(&mut link, &mut chunks)? {
                 return Ok(standing);
             }
             // The time that the relay may stay silent changes here, so it starts again.
-            if was_resting != (self.syncer.standing() == SyncStatus::Resting)
-                || was_quiet != self.syncer.is_quiet()
-            {
+            if was_resting != (self.syncer.standing() == SyncStatus::Resting) {
                 listening_since = Instant::now();
             }
             if self.rounds.is_due() {

@@ -334,7 +334,7 @@ impl Light {
         // The timer is moved only when it must fire sooner, or has fired: most messages leave it
         // alone.
         let mut timer = pin!(sleep(patience));
-        let (mut heartbeat, mut is_loaded, mut is_quiet) = (None, false, false);
+        let (mut heartbeat, mut is_loaded) = (None, false);
         loop {
             self.flush(clock.at(now.into()));
             if self.waking == Waking::Greeting && self.welcome.is_some() {
@@ -342,12 +342,6 @@ impl Light {
                 self.waking = Waking::Asked;
             }
             if !self.outgoing.is_empty() {
-                if let (true, Some(heartbeat)) = (std::mem::take(&mut is_quiet), heartbeat) {
-                    (heard_at, patience) = (
-                        now,
-                        Rotation::patience_in_session(heartbeat, is_loaded, false),
-                    );
-                }
                 timeout(UNANSWERED, socket.send(std::mem::take(&mut self.outgoing))).await??;
             }
             if self.may_rest() {
@@ -391,7 +385,6 @@ impl Light {
                         awaits_again = decode(&bytes).ok() != Some(ToDevice::Again);
                         continue;
                     }
-                    let cursor = self.data.position;
                     match self.hear(&bytes, clock.at(heard_at.into())) {
                         Ok(Heard::More) => {}
                         Ok(Heard::Welcome { heartbeat_ms }) => {
@@ -404,9 +397,8 @@ impl Light {
                     }
                     // The library looks at the kind of message, and this at its size.
                     is_loaded = bytes.len() > LARGE || (is_loaded && !is_block(&bytes));
-                    is_quiet = is_block(&bytes) && self.data.position == cursor && !self.outbox.is_in_flight();
                     if let Some(heartbeat) = heartbeat {
-                        patience = Rotation::patience_in_session(heartbeat, is_loaded, is_quiet);
+                        patience = Rotation::patience_in_session(heartbeat, is_loaded);
                     }
                 }
                 () = &mut timer => {

@@ -98,15 +98,9 @@ struct MemoryDisk {
 pub struct Memory {
     disk: Arc<Mutex<MemoryDisk>>,
     changed: watch::Sender<()>,
-    is_level: watch::Sender<bool>,
 }
 
 impl Memory {
-    /// From now on, whether it vouches that its streams lack nothing, as a cluster's engine does.
-    pub fn vouch_for_streams(&self, is_level: bool) {
-        self.is_level.send_replace(is_level);
-    }
-
     /// From now on, whether appends wait for [`Self::commit`] or [`Self::discard`].
     pub fn hold_appends(&self, holding: bool) {
         self.disk.lock().holding = holding;
@@ -278,13 +272,6 @@ impl Engine for Memory {
             .filter(|(_, kept)| !kept.full_records.is_empty())
             .map(|(id, _)| *id)
             .collect())
-    }
-
-    fn follow_checked(&self, store: StoreId, after: Position) -> crate::engine::Following {
-        crate::engine::Following {
-            batches: self.follow(store, after),
-            is_level: self.is_level.subscribe(),
-        }
     }
 
     async fn head(&self, store: StoreId) -> Result<Tip, EngineError> {

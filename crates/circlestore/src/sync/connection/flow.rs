@@ -20,15 +20,12 @@ pub(in crate::sync) struct Flow {
     last_batch_ms: u64,
     /// Whether the latest data was part of a backlog.
     is_loaded: bool,
-    /// Whether the last message in either direction was a heartbeat.
-    is_quiet: bool,
 }
 
 impl Flow {
     /// Returns the message that there is now to deal with, if any.
     pub fn receive(&mut self, now_ms: u64, message: ToDevice) -> Result<Option<ToDevice>> {
         self.handling_since_ms.get_or_insert(now_ms);
-        self.is_quiet = matches!(&message, ToDevice::Block(it) if it.after == it.through.position);
         match &message {
             ToDevice::Block(block) => self.is_loaded = block.entries.len() >= BACKLOG_WRITES,
             ToDevice::Fragment(_) | ToDevice::Chunk { .. } => self.is_loaded = true,
@@ -42,14 +39,6 @@ impl Flow {
 
     pub fn is_loaded(&self) -> bool {
         self.is_loaded
-    }
-
-    pub fn is_quiet(&self) -> bool {
-        self.is_quiet
-    }
-
-    pub fn note_sent(&mut self, messages: &[ToRelay]) {
-        self.is_quiet &= messages.is_empty();
     }
 
     /// The acknowledgement of all that has been handled, if the relay has asked for one.
@@ -66,26 +55,6 @@ mod tests {
     use circlestore_protocol::message::Block;
 
     use super::*;
-
-    #[test]
-    fn a_link_is_quiet_from_a_heartbeat_until_any_other_message_in_either_direction() {
-        let (after, through, entries) = Default::default();
-        let heartbeat = ToDevice::Block(Block {
-            after,
-            through,
-            entries,
-        });
-        let mut flow = Flow::default();
-        flow.receive(0, heartbeat.clone()).unwrap();
-        flow.note_sent(&[]);
-        assert!(flow.is_quiet());
-        flow.note_sent(&[ToRelay::Ping(1)]);
-        assert!(!flow.is_quiet());
-        for message in [heartbeat, ToDevice::Wait] {
-            flow.receive(0, message).unwrap();
-        }
-        assert!(!flow.is_quiet());
-    }
 
     #[test]
     fn a_link_counts_as_loaded_from_a_piece_of_a_backlog_until_a_small_block() {

@@ -3,8 +3,6 @@
 
 use std::time::Duration;
 
-use circlestore_protocol::limits;
-
 use crate::{
     Device, Error, Result,
     sync::{connection::pocket, status::SyncStatus, syncer::Syncer},
@@ -12,8 +10,6 @@ use crate::{
 
 /// A relay that misses this many heartbeats is given up.
 const MISSED_HEARTBEATS: u32 = 3;
-/// The same after a heartbeat, since a quiet store's are up to [`limits::QUIET_HEARTBEATS`] times as far apart.
-const MISSED_WHILE_QUIET: u32 = MISSED_HEARTBEATS + limits::QUIET_HEARTBEATS - 1;
 /// The same while it is sending a backlog.
 const MISSED_UNDER_LOAD: u32 = 10;
 /// A resting device's heartbeat may be late by this fraction of its interval: 7.5 s in two minutes.
@@ -112,7 +108,7 @@ impl Rotation {
         let heartbeat = Duration::from_millis(heartbeat_ms.into());
         let patience = match syncer.standing() {
             SyncStatus::Resting => Self::patience_at_rest(heartbeat),
-            _ => Self::patience_in_session(heartbeat, syncer.is_link_loaded(), syncer.is_quiet()),
+            _ => Self::patience_in_session(heartbeat, syncer.is_link_loaded()),
         };
         patience + self.extra_patience()
     }
@@ -120,12 +116,12 @@ impl Rotation {
     /// How long a device in a session bears silence on a fast link. A link `is_loaded` while it
     /// carries a backlog or a large write. Its queues are then full and lose packets, and TCP can take seconds to
     /// replace one. To start again elsewhere would only add to the load.
-    pub fn patience_in_session(heartbeat: Duration, is_loaded: bool, is_quiet: bool) -> Duration {
+    pub fn patience_in_session(heartbeat: Duration, is_loaded: bool) -> Duration {
         heartbeat
-            * match (is_loaded, is_quiet) {
-                (true, _) => MISSED_UNDER_LOAD,
-                (false, true) => MISSED_WHILE_QUIET,
-                (false, false) => MISSED_HEARTBEATS,
+            * if is_loaded {
+                MISSED_UNDER_LOAD
+            } else {
+                MISSED_HEARTBEATS
             }
     }
 

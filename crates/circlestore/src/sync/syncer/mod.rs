@@ -176,12 +176,6 @@ impl Syncer {
     /// What to send. Call it after [`Self::handle`], after a local commit, and at
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
-        let messages = self.next_messages(now_ms)?;
-        self.flow.note_sent(&messages);
-        Ok(messages)
-    }
-
-    fn next_messages(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
         self.freshness.note_waiting(&self.replica.device);
         self.finish_purges(now_ms)?;
         self.end_if_suspended()?;
@@ -248,12 +242,6 @@ impl Syncer {
             Mode::Resting(rest) => rest.heartbeat_ms(),
             _ => self.replica.session.heartbeat_ms(),
         }
-    }
-
-    /// Whether the device has only had a heartbeat since it last sent anything, and waits for no receipt. The relay may
-    /// then stay silent for longer. When this ends, the time that it has been silent starts again.
-    pub fn is_quiet(&self) -> bool {
-        self.flow.is_quiet() && self.parts.sender.is_idle()
     }
 
     /// Whether the relay has shown that it works. One with a full disk still welcomes devices, so
