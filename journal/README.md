@@ -36,6 +36,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A device's own rowids](rowids.md) | current |
 | [Keys that pass to other rows](passed-keys.md) | replaced by [row-identity](row-identity.md) |
 | [Each row has an identity](row-identity.md) | current |
+| [How fast a device can apply writes](fold-speed.md) | current |
 | [A circle's rows return with their parent](returning-rows.md) | current |
 | [Keeping a deleted row only for the retention](forgotten-parents.md) | current |
 | [Reading migrations closely](reading-migrations-closely.md) | current |
@@ -119,6 +120,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A lone keeper's word](lone-keeper.md) | current |
 | [What a write costs a device](cost-of-a-write.md) | current |
 | [Circles catch up from checkpoints](shortcuts.md) | current |
+| [A load as stages](load-stages.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
 | [Where the time goes when an app opens](opening-timelines.md) | current |
@@ -136,6 +138,8 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Flow control, and a pace that finds itself](flow-control.md) | current |
 | [A mass reconnect and slow links, on 200 machines](two-hundred-machines.md) | current |
 | [Saving while others catch up](saving-under-load.md) | current |
+| [One scheduler in place of the rates](scheduler.md) | current |
+| [The cost of one delivery](shared-pages-and-quiet-stores.md) | current |
 | [Thirty thousand devices at once](connection-storms.md) | partly replaced by [flow-control](flow-control.md) |
 | [What one user can cost](user-limits.md) | current |
 | [Serving checkpoints, and trimming the log](relay-trimming.md) | current |
@@ -217,6 +221,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | --- | --- |
 | [Plain words](plain-words.md) | current |
 | [Giving state one owner](one-owner.md) | current |
+| [The layers of syncing](layers-of-syncing.md) | current |
 
 ## Bugs
 
