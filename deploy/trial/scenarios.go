@@ -90,6 +90,10 @@ func severalFaults() []Scenario {
 		{Name: "second-relay-killed-during-a-takeover", Steps: []step{
 			at(2, sequencer, kill), at(2.8, otherRelay, kill), at(7, all(topology.Relay), start),
 		}},
+		// Relays begin to move devices to the one that has come back after ten seconds.
+		{Name: "relay-killed-while-devices-are-moved-to-it", Steps: []step{
+			at(1, otherRelay, stop, start), at(17, otherRelay, kill), at(19, otherRelay, start),
+		}},
 		{Name: "no-quorum", Needs: Network, Steps: []step{
 			at(2, together(first, second), cutOff), note(3, quorumLost), note(9, quorumReturns), at(10, everything, reconnect),
 		}, Recovery: 15},

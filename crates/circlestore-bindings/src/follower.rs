@@ -31,7 +31,6 @@ pub enum HostAction {
 pub struct Follower {
     syncer: Syncer,
     rotation: Rotation,
-    relays: Vec<String>,
     link: ConnectionPhase,
     /// A device that is off screen, with nothing to send, does not dial before this.
     offline_until: u64,
@@ -56,17 +55,13 @@ enum ConnectionPhase {
 impl Follower {
     /// Starts following. The first poll dials.
     pub fn new(device: &Device, tell: Tell) -> Result<Self, Failure> {
-        let relays = device.relays()?;
-        if relays.is_empty() {
-            return Err(Error::BadRelayUrl(String::new()).into());
-        }
+        let rotation = Rotation::new(device, &device.relays()?)?;
         let mut syncer = Syncer::new(device)?;
         syncer.stay_connected();
         tell(Connection::Connecting.into());
         Ok(Self {
             syncer,
-            rotation: Rotation::new(device, relays.len()),
-            relays,
+            rotation,
             link: ConnectionPhase::Paused { until: 0 },
             offline_until: 0,
             opening_since: None,
@@ -115,14 +110,22 @@ impl Follower {
             self.rotation
                 .set_round_trip(opening / Rotation::ROUND_TRIPS_TO_OPEN);
         }
-        let decoded: Vec<_> = messages
+        let mut decoded: Vec<_> = messages
             .iter()
             .map_while(|bytes| decode(bytes).ok())
             .collect();
         let is_whole = decoded.len() == messages.len();
-        match self.syncer.handle(now, decoded) {
-            Ok(()) if is_whole => self.link = ConnectionPhase::Open { heard_at: now },
-            Ok(()) => self.failed(now, Error::from(Tampering::Nonsense)),
+        let handled = (self.rotation.take_directions(&mut decoded))
+            .and_then(|is_sent_away| self.syncer.handle(now, decoded).map(|()| is_sent_away));
+        match handled {
+            Ok(true) => {
+                self.syncer.disconnected();
+                if let Err(error) = self.start_over(now) {
+                    self.failed(now, error);
+                }
+            }
+            Ok(false) if is_whole => self.link = ConnectionPhase::Open { heard_at: now },
+            Ok(false) => self.failed(now, Error::from(Tampering::Nonsense)),
             Err(error) => self.failed(now, error),
         }
     }
@@ -150,6 +153,7 @@ impl Follower {
             return;
         };
         self.syncer.disconnected();
+        let error = self.rotation.weigh(error);
         let failure = Failure::from(&error);
         let since = self.out_of_touch.take().map_or(now, |(since, _)| since);
         self.actions.push(HostAction::HangUp);
@@ -220,7 +224,10 @@ impl Follower {
             ConnectionPhase::Paused { until } if now < until.max(self.offline_until) => {}
             ConnectionPhase::Paused { .. } => self.dial(now)?,
             ConnectionPhase::Open { heard_at } if heard_at + self.patience_ms() <= now => {
-                return Err(Error::RelayUnreachable(format!("{} is silent", self.url())));
+                return Err(Error::RelayUnreachable(format!(
+                    "{} is silent",
+                    self.rotation.relay()
+                )));
             }
             ConnectionPhase::Open { .. } => {
                 let was_resting = self.syncer.standing() == SyncStatus::Resting;
@@ -250,11 +257,19 @@ impl Follower {
     fn dial(&mut self, now: u64) -> Result<(), Error> {
         self.link = ConnectionPhase::Open { heard_at: now };
         self.opening_since = Some(now);
-        self.syncer.connected(&self.relays[self.rotation.relay()])?;
+        self.syncer.connected(self.rotation.relay())?;
         if !self.waiters.is_empty() {
             self.syncer.confirm();
         }
-        self.actions.push(HostAction::Dial(self.url().to_owned()));
+        self.actions.push(HostAction::Dial(self.rotation.url()));
+        Ok(())
+    }
+
+    /// The next poll dials. By then the host has reported all that the old socket had, such as that it was closed.
+    fn start_over(&mut self, now: u64) -> Result<(), Error> {
+        self.rotation.start_over()?;
+        self.actions.push(HostAction::HangUp);
+        self.link = ConnectionPhase::Paused { until: now };
         Ok(())
     }
 
@@ -312,10 +327,6 @@ impl Follower {
             None => self.rotation.greeting_patience(),
         };
         self.rotation.patience(&self.syncer).max(least).as_millis() as u64
-    }
-
-    fn url(&self) -> &str {
-        &self.relays[self.rotation.relay()]
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{cell::Cell, collections::BTreeMap, path::PathBuf, time::Duration};
 
 use circlestore::Value;
-use circlestore_cluster::{ClusterStorage, Clustered};
+use circlestore_cluster::{ClusterStorage, Clustered, Whereabouts};
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::{
     Engine, OperatedFolder, Restriction, Restrictions, StoreSize, Trimming,
@@ -17,9 +17,12 @@ use crate::{CommandFailure, Output, Result, table};
 /// A change holds without PostgreSQL. If that is down, relays copy the change there later.
 const COPY_WITHIN: Duration = Duration::from_secs(2);
 
+/// A large store may live on every relay.
+const RELAYS_NAMED: usize = 3;
+
 #[derive(clap::Subcommand)]
 pub enum StoresCommand {
-    /// Every store, the largest first, with what it takes
+    /// Every store, the largest first, with what it takes; in a cluster also its relays, and how many of its devices are connected
     List(Logs),
     /// Refuse a store's writes while it takes this much
     Quota {
@@ -100,15 +103,24 @@ pub fn run(command: StoresCommand, output: Output) -> Result<()> {
     }
 }
 
-type Survey = (BTreeMap<StoreId, StoreSize>, Restrictions);
+type Survey = (
+    BTreeMap<StoreId, StoreSize>,
+    Restrictions,
+    Option<Whereabouts>,
+);
 
 async fn survey(logs: &Logs) -> Result<Survey> {
     if let Some(data) = &logs.data {
         let folder = OperatedFolder::open(data)?;
-        return Ok((folder.sizes(None)?, folder.restrictions()?));
+        return Ok((folder.sizes(None)?, folder.restrictions()?, None));
     }
     let cluster = Clustered::connect_checked(&logs.storage).await?;
-    Ok((cluster.sizes().await?, cluster.restrictions().await?))
+    let whereabouts = Some(cluster.whereabouts().await?);
+    Ok((
+        cluster.sizes().await?,
+        cluster.restrictions().await?,
+        whereabouts,
+    ))
 }
 
 async fn restrict(
@@ -152,7 +164,7 @@ fn check(store: StoreId, has_log: bool, before: Restriction, after: Restriction)
     Err(CommandFailure::Usage(problem.into()))
 }
 
-fn list((sizes, restrictions): Survey, output: Output) -> Result<()> {
+fn list((sizes, restrictions, whereabouts): Survey, output: Output) -> Result<()> {
     let mut sizes = Vec::from_iter(sizes);
     sizes.sort_by_key(|(_, size)| std::cmp::Reverse(size.bytes()));
     let (mut objects, mut rows) = (Vec::new(), Vec::new());
@@ -164,7 +176,6 @@ fn list((sizes, restrictions): Survey, output: Output) -> Result<()> {
         object["records"] = size.records.into();
         object["log_bytes"] = size.log_bytes.into();
         object["checkpoint_bytes"] = size.checkpoint_bytes.into();
-        objects.push(object);
         let shown = match is_full && !restriction.is_suspended {
             true => "full",
             false => state(restriction),
@@ -177,10 +188,53 @@ fn list((sizes, restrictions): Survey, output: Output) -> Result<()> {
             quota(restriction),
             shown.into(),
         ];
-        rows.push(row.map(Value::from));
+        let mut placed = None;
+        if let Some(whereabouts) = &whereabouts {
+            let (homes, devices) = (whereabouts.homes(store), whereabouts.devices(store));
+            let connected: usize = devices.values().sum();
+            object["relays"] = json!(homes);
+            object["devices"] = connected.into();
+            object["devices_by_relay"] = json!(devices);
+            let mut named = homes[..homes.len().min(RELAYS_NAMED)].join(" ");
+            if homes.len() > RELAYS_NAMED {
+                named += &format!(" and {} more", homes.len() - RELAYS_NAMED);
+            }
+            placed = Some([connected.to_string(), named]);
+        }
+        objects.push(object);
+        rows.push((row, placed));
     }
-    let columns = ["store", "records", "log", "checkpoints", "quota", "state"];
-    output.reply(json!({ "stores": objects }), table::of(columns, rows))
+    let Some(whereabouts) = whereabouts else {
+        let columns = ["store", "records", "log", "checkpoints", "quota", "state"];
+        let rows = Vec::from_iter(rows.into_iter().map(|(row, _)| row.map(Value::from)));
+        return output.reply(json!({ "stores": objects }), table::of(columns, rows));
+    };
+    let silent = whereabouts.silent_relays();
+    if !silent.is_empty() {
+        eprintln!(
+            "The devices on {} are not counted, since those relays did not answer.",
+            silent.join(", ")
+        );
+    }
+    let columns = [
+        "store",
+        "records",
+        "log",
+        "checkpoints",
+        "quota",
+        "state",
+        "devices",
+        "relays",
+    ];
+    let whole = |(row, placed): ([String; 6], Option<[String; 2]>)| {
+        let mut cells = row.into_iter().chain(placed.unwrap_or_default());
+        columns.map(|_| Value::from(cells.next().unwrap_or_default()))
+    };
+    let rows = Vec::from_iter(rows.into_iter().map(whole));
+    output.reply(
+        json!({ "stores": objects, "silent_relays": silent }),
+        table::of(columns, rows),
+    )
 }
 
 fn to_json(store: StoreId, restriction: Restriction) -> serde_json::Value {

@@ -7,10 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tokio::time::sleep;
 
-use crate::{
-    engine::OpenLogs,
-    sequencing::{Address, LeaseHolder},
-};
+use crate::{engine::OpenLogs, placement::Address, sequencing::LeaseHolder};
 
 const KEY: &str = "/circlestore/without-archive";
 const COMPARE_EVERY: Duration = Duration::from_millis(500);
@@ -22,8 +19,14 @@ pub(crate) async fn compare(logs: Arc<OpenLogs>, holder: Arc<LeaseHolder>) {
     // An earlier run at this address may have listed it.
     let (mut is_listed, mut worse_off) = (true, 0);
     loop {
-        sleep(COMPARE_EVERY).await;
-        let (lacks_archive, roll) = (logs.lacks_archive(), holder.roll().borrow().clone());
+        let is_well = !is_listed;
+        sleep(if is_well {
+            logs.etcd.tempo.stretched(COMPARE_EVERY)
+        } else {
+            COMPARE_EVERY
+        })
+        .await;
+        let (lacks_archive, roll) = (logs.lacks_archive(), holder.roll_now());
         let mut has_a_better_peer = false;
         if lacks_archive || is_listed {
             let note = |without: &mut BTreeSet<Address>| {

@@ -101,6 +101,19 @@ pub struct Peering {
     /// What other relays dial, if not that address; the certificate must name its host
     #[cfg_attr(feature = "clap", arg(long, value_name = "HOST:PORT"))]
     pub peer_advertise: Option<String>,
+    /// What devices dial to reach this very relay, so that the others can send them here; by default only devices that
+    /// dial the relays' own addresses are sent on, and none that come through a load balancer
+    #[cfg_attr(feature = "clap", arg(long, value_name = "URL"))]
+    pub url: Option<String>,
+    /// The zone that this relay is in; each store is followed in several
+    #[cfg_attr(feature = "clap", arg(long, value_name = "NAME"))]
+    pub zone: Option<String>,
+    /// The zone of each member in --etcd, so that stores are sequenced beside its leader
+    #[cfg_attr(
+        feature = "clap",
+        arg(long, value_name = "NAME,…", value_delimiter = ',', requires = "zone")
+    )]
+    pub etcd_zones: Vec<String>,
     /// How long after the last earlier relay has stopped the logs are converted to this version's format; until
     /// then this version serves no device, and a relay can go back to its earlier version
     #[cfg_attr(feature = "clap", arg(long, value_name = "TIME", default_value = "5s", value_parser = humantime::parse_duration))]
@@ -112,6 +125,9 @@ impl Default for Peering {
         Self {
             peer_listen: ([127, 0, 0, 1], 0).into(),
             peer_advertise: None,
+            url: None,
+            zone: None,
+            etcd_zones: Vec::new(),
             convert_after: std::time::Duration::from_secs(5),
         }
     }
@@ -153,6 +169,12 @@ pub enum JoinClusterError {
     /// Other relays cannot dial a wildcard.
     #[error("other relays cannot dial {0}; name this machine with --peer-advertise")]
     Unadvertised(SocketAddr),
+    /// Devices would not follow directions to this URL.
+    #[error("devices cannot be sent to {0}; give --url as wss://HOST[:PORT][/PATH]")]
+    BadUrl(String),
+    /// The zones do not match etcd's members.
+    #[error("--etcd-zones must name one zone for each member in --etcd")]
+    BadZones,
     /// The address for other relays cannot be used.
     #[error("cannot listen on {0}: {1}; choose another address with --peer-listen")]
     Listen(SocketAddr, #[source] io::Error),
@@ -187,6 +209,8 @@ impl JoinClusterError {
             | Self::EtcdUrl(..)
             | Self::PostgresUrl(_)
             | Self::NoStandby
+            | Self::BadUrl(_)
+            | Self::BadZones
             | Self::Unadvertised(_) => "BadCluster",
             Self::Tls(_) | Self::PostgresTls(_) | Self::Unprotected(_) => "BadCertificate",
             Self::Listen(..) => "CannotListen",

@@ -22,6 +22,7 @@ use crate::{
     fault::Fault,
     format::FormatCheck,
     replicas::{Pace, Replicas},
+    tempo::Tempo,
     tls::{ClusterTls, Credentials},
 };
 
@@ -59,6 +60,9 @@ pub(crate) struct Clients {
 pub(crate) struct Etcd {
     pub members: Replicas<EtcdMember>,
     pub format: FormatCheck,
+    pub tempo: Tempo,
+    /// The index of the member that led at the last survey.
+    pub leader: Mutex<Option<usize>>,
 }
 
 /// What the members say of themselves.
@@ -182,6 +186,8 @@ impl Etcd {
             Ok(Self {
                 members: Replicas::new(members),
                 format: FormatCheck::of("etcd"),
+                tempo: Tempo::default(),
+                leader: Mutex::default(),
             })
         }
     }
@@ -303,6 +309,7 @@ impl Etcd {
         });
         if let Some((index, _)) = leader {
             self.members.prefer(index);
+            *self.leader.lock() = Some(index);
         }
         let bytes_in_use = leader
             .or(answers().next())

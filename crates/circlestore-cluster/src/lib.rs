@@ -7,6 +7,8 @@
 //! any relay ◀──────────────── older pages ──── archive (PostgreSQL) ◀──┘
 //! ```
 //!
+//! Any relay can serve any store, but devices are sent to the few on which their store is placed.
+//!
 //! [`Clustered`] is the engine, and [`ClusteredRelay`] a relay that runs on it and shares the
 //! sequencing with others.
 //!
@@ -32,15 +34,21 @@ mod fault;
 mod format;
 mod metrics;
 mod mirroring;
+mod placement;
 mod relay;
 mod replicas;
 mod sequencing;
+mod shard;
+mod steering;
 mod tail;
+mod tempo;
 mod tls;
 mod upkeep;
+mod whereabouts;
 
 pub use archive::connection::postgres_settings;
 pub use config::{ClusterStorage, JoinClusterError, Peering};
 pub use engine::Clustered;
 pub use format::UnknownFormat;
 pub use relay::ClusteredRelay;
+pub use whereabouts::Whereabouts;

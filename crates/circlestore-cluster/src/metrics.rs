@@ -10,6 +10,7 @@ pub(crate) struct ClusterMetrics {
     pub log_format: Gauge,
     pub sequencing: Gauge,
     pub cut_off: Gauge,
+    pub is_pressed: Gauge,
     pub etcd_members: Gauge,
     pub etcd_bytes: Gauge,
     pub writes_wait: Gauge,
@@ -53,6 +54,11 @@ impl ClusterMetrics {
                 "cut_off_stores",
                 "Stores whose sequencer is alive and out of this relay's reach",
                 &self.cut_off,
+            ),
+            (
+                "pressed",
+                "1 while this relay sends devices away for want of processor or room",
+                &self.is_pressed,
             ),
             (
                 "etcd_members",

@@ -2,8 +2,10 @@
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
+use circlestore_protocol::message::Directions;
 use circlestore_relay::{
-    Config, Relay, StartError, cluster_mirror::ClusterMirror, engine::mirror::MirrorError,
+    Config, Relay, RelayName, StartError, cluster_mirror::ClusterMirror,
+    engine::mirror::MirrorError,
 };
 use tokio::{
     net::TcpListener,
@@ -17,8 +19,9 @@ use crate::{
     conversion::convert_when_ready,
     engine::OpenLogs,
     mirroring::{self, Mirroring},
-    sequencing::{ByLease, LeaseHolder, PeerServer, RENEW_EVERY},
-    tls::Credentials,
+    sequencing::{ByLease, LeaseHolder, PeerServer},
+    steering::Steering,
+    tempo::RENEW_EVERY,
     upkeep::Upkeep,
 };
 
@@ -30,6 +33,7 @@ pub struct ClusteredRelay {
     relay: Relay,
     logs: Arc<OpenLogs>,
     holder: Arc<LeaseHolder>,
+    steering: Arc<Steering>,
     mirror_refusal: watch::Receiver<Option<MirrorError>>,
     tasks: JoinSet<()>,
 }
@@ -37,14 +41,24 @@ pub struct ClusteredRelay {
 impl ClusteredRelay {
     /// Starts a relay that keeps nothing on its own disk. It is ready once it can reach etcd.
     pub async fn start(
-        config: Config,
+        mut config: Config,
         storage: &ClusterStorage,
         peering: &Peering,
     ) -> Result<Self, JoinClusterError> {
         let engine = Clustered::connect(storage).await?;
+        if ![0, storage.etcd.len()].contains(&peering.etcd_zones.len()) {
+            return Err(JoinClusterError::BadZones);
+        }
+        if let Some(url) = &peering.url {
+            let name = name_in(url).ok_or_else(|| JoinClusterError::BadUrl(url.clone()))?;
+            // Any name that is given rules out all others.
+            if !config.names.is_empty() {
+                config.names.push(name);
+            }
+        }
         let place = (config.mirror.place(&config.data)).map_err(StartError::from)?;
         let mirror_name = config.mirror.place.clone().unwrap_or_default();
-        let tls = Credentials::load(storage)?;
+        let tls = engine.logs.tls.clone();
         if tls.is_none() && !peering.peer_listen.ip().is_loopback() {
             return Err(JoinClusterError::Unprotected(peering.peer_listen));
         }
@@ -63,21 +77,35 @@ impl ClusteredRelay {
             address,
             logs.etcd.clone(),
             logs.metrics.clone(),
+            peering.etcd_zones.clone(),
         ));
         let heeding_losses = engine.heed_losses();
-        let router = Arc::new(ByLease::new(holder.clone()));
+        let steering = Arc::new(Steering {
+            holder: holder.clone(),
+            is_url_given: peering.url.is_some(),
+        });
+        let router = Arc::new(ByLease::new(steering.clone()));
         let relay = Relay::start_with(config, Arc::new(engine.clone()), router.clone()).await?;
         let (hub, renewing) = (relay.hub().clone(), holder.clone());
         logs.metrics.register(&hub);
+        holder.describe(|profile| {
+            profile.url = peering
+                .url
+                .clone()
+                .or_else(|| own_url(&relay, &holder.address));
+            profile.zone = peering.zone.clone();
+        });
 
         let mut tasks = JoinSet::new();
         let server = PeerServer {
             tls: tls.clone(),
             hub: hub.clone(),
-            readiness: holder.readiness.clone(),
+            holder: holder.clone(),
+            visitors: relay.visitors().clone(),
         };
         tasks.spawn(server.run(port));
         tasks.spawn(heeding_losses);
+        tasks.spawn(steering.clone().run(hub.clone(), relay.visitors().clone()));
         tasks.spawn(logs.clone().note_storage_for_files());
         tasks.spawn(engine.clone().keep_copying_restrictions());
         tasks.spawn(archive_reach::compare(logs.clone(), holder.clone()));
@@ -111,6 +139,7 @@ impl ClusteredRelay {
             relay,
             logs,
             holder,
+            steering,
             mirror_refusal,
             tasks,
         })
@@ -150,12 +179,15 @@ impl ClusteredRelay {
         }
     }
 
-    /// Hands its stores to other sequencers, answers what it has taken, sends its devices away, and
-    /// leaves.
+    /// Hands its stores to other sequencers, answers what it has taken, sends its devices away a few at
+    /// a time, and leaves.
     pub async fn shutdown(mut self) {
         self.holder.drain();
         // Every relay reads the roll when it renews.
-        sleep(3 * RENEW_EVERY).await;
+        let roll = self.holder.roll_now();
+        let slowest = roll.leases.keys().map(|it| roll.renews_every(it)).max();
+        sleep(slowest.unwrap_or(RENEW_EVERY) + 2 * RENEW_EVERY).await;
+        self.steering.drain(self.relay.visitors()).await;
         self.relay.shutdown().await;
         self.tasks.shutdown().await;
         let _ = timeout(LEAVE_WITHIN, self.holder.leave()).await;
@@ -164,14 +196,32 @@ impl ClusteredRelay {
 
 /// Keeps this relay to its share of PostgreSQL's connections, as relays come and go.
 async fn share_connections(logs: Arc<OpenLogs>, holder: Arc<LeaseHolder>) {
-    let mut shared_among = 0;
-    loop {
-        let relays = holder.roll().borrow().leases.len();
+    let (mut rolls, mut shared_among) = (holder.roll(), 0);
+    while rolls.changed().await.is_ok() {
+        let relays = rolls.borrow_and_update().leases.len();
         if relays != shared_among && logs.archive.share_among(relays).await.is_ok() {
             shared_among = relays;
         }
-        sleep(RENEW_EVERY).await;
     }
+}
+
+/// The host and port of a URL that devices would follow directions to.
+fn name_in(url: &str) -> Option<RelayName> {
+    let (_, rest) = url
+        .split_once("://")
+        .filter(|_| Directions::may_name(url))?;
+    rest.split(['/', '?']).next()?.parse().ok()
+}
+
+/// The URL by which a device would reach this relay with nothing in between.
+fn own_url(relay: &Relay, advertised: &str) -> Option<String> {
+    let (url, listening) = (relay.url(), relay.local_addr());
+    if listening.ip().is_loopback() {
+        return Some(url);
+    }
+    // A certificate names the machine as the other relays do.
+    let ((scheme, _), (host, _)) = (url.split_once("://")?, advertised.rsplit_once(':')?);
+    Some(format!("{scheme}://{host}:{}", listening.port())).filter(|it| Directions::may_name(it))
 }
 
 async fn listen(address: SocketAddr) -> Result<(TcpListener, SocketAddr), JoinClusterError> {

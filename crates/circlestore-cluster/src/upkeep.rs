@@ -1,5 +1,5 @@
-//! What every relay does for each store that has lately been written to: archive it, and be ready
-//! to take it over.
+//! What a relay does for each store that it is a home of, and that has lately been written to: archive it, and be
+//! ready to take it over.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -9,20 +9,25 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::{
     sync::{Semaphore, watch},
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     engine::{Archiver, OpenLogs},
     fault::Fault,
+    placement::{HOMES, Placement},
     sequencing::LeaseHolder,
+    shard::{Shard, Shards},
+    tail::Interest,
 };
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
 /// The watch tells of appends. Only etcd's list of the stores that have a tail shows which no longer do.
 const LIST_EVERY: Duration = Duration::from_secs(5);
-/// Every relay archives every store this often, in case the one whose job it is cannot reach
+/// A relay that has had no lease for so long cannot tell which stores are its own.
+const UNPLACED_AFTER: Duration = Duration::from_secs(3);
+/// Each of its homes archives a store this often, in case the one whose job it is cannot reach
 /// PostgreSQL.
 const STAND_IN_EVERY: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -39,10 +44,21 @@ pub(crate) struct Upkeep {
     hub: Arc<Hub>,
     /// Where each store's archive ended after its last round that succeeded.
     archived: Mutex<Heads>,
+    duties: Mutex<Arc<Duties>>,
     archiving: Semaphore,
     opening: Semaphore,
     /// Stores kept open only in case of a takeover must not crowd out those that devices ask for.
     spare_stores: Semaphore,
+}
+
+#[derive(Default, Clone)]
+struct Duties {
+    followed: Shards,
+    /// Those that it is the first home of.
+    archived: Shards,
+    /// An etcd that is over its quota renews no lease until the tail has been archived. So a relay without one stands in
+    /// for all.
+    is_unplaced: bool,
 }
 
 /// A store's archiver, and how its last round went.
@@ -73,7 +89,9 @@ impl Upkeep {
             Semaphore::new(OPENING_AT_ONCE),
         );
         let spare_stores = Semaphore::new(open_stores.div_ceil(2).min(Semaphore::MAX_PERMITS));
+        logs.tail.watch.want(Interest::Upkeep, Shards::new());
         Arc::new(Self {
+            duties: Mutex::default(),
             logs,
             holder,
             hub,
@@ -93,38 +111,82 @@ impl Upkeep {
     async fn sweep(self: Arc<Self>, heads: watch::Sender<Heads>) {
         let (tail, mut kept_open) = (&self.logs.tail, BTreeMap::new());
         let (mut is_level, mut list_at) = (tail.watch.is_level(), Instant::now());
+        let (mut placements, mut placed_at) = (self.holder.placement(), Instant::now());
+        placements.mark_changed();
         loop {
             sleep(SWEEP_EVERY).await;
-            let may_have_missed = is_level.has_changed().unwrap_or(true) || !*is_level.borrow();
-            is_level.mark_unchanged();
+            let has_moved = placements.has_changed().unwrap_or_default();
+            let placement = placements.borrow_and_update().clone();
+            if placement.has(&self.holder.address) && self.holder.is_in_touch() {
+                placed_at = Instant::now();
+            }
+            let duties = self.review_duties(has_moved.then_some(&placement), placed_at);
+            let appended = tail.watch.take_appended();
+            let may_have_missed = appended.has_gaps || !*is_level.borrow_and_update();
             let mut news = Vec::new();
             if may_have_missed || Instant::now() >= list_at {
                 list_at = Instant::now();
-                if let Ok(listed) = tail.recent().await {
-                    list_at += LIST_EVERY;
+                if let Ok(mut listed) = tail.recent().await {
+                    list_at += match duties.is_unplaced {
+                        true => LIST_EVERY,
+                        false => self.logs.etcd.tempo.stretched(LIST_EVERY),
+                    };
+                    listed.retain(|it| duties.is_unplaced || tail.watch.is_wanted(it.0));
                     let listed = Heads::from_iter(listed.iter().map(|it| (it.0, it.1.position)));
-                    kept_open.retain(|store, _| listed.contains_key(store));
+                    kept_open
+                        .retain(|store, _| listed.contains_key(store) && duties.follows(*store));
                     news.extend(listed.keys().copied());
                     heads.send_replace(listed);
                 }
             }
-            let appended = tail.watch.take_appended();
-            for store in news.into_iter().chain(appended.keys().copied()) {
+            news.extend(appended.heads.keys());
+            for store in news.into_iter().filter(|it| duties.follows(*it)) {
                 let open = || AbortOnDropHandle::new(tokio::spawn(self.clone().keep_open(store)));
                 kept_open.entry(store).or_insert_with(open);
             }
-            heads.send_modify(|heads| heads.extend(appended));
-            self.count_backlog(&heads.borrow());
+            heads.send_modify(|heads| {
+                // The list may be the later.
+                for (store, end) in appended.heads {
+                    let head = heads.entry(store).or_default();
+                    *head = end.max(*head);
+                }
+            });
+            self.count_backlog(&heads.borrow(), &duties);
+            if heads.borrow().is_empty() && *is_level.borrow() {
+                let look_at = list_at.min(Instant::now() + UNPLACED_AFTER / 3);
+                let _ = timeout_at(look_at, tail.watch.has_news()).await;
+            }
         }
     }
 
-    fn count_backlog(&self, heads: &Heads) {
-        let (roll, mut unarchived) = (self.holder.roll().borrow().clone(), 0);
+    /// Takes up a new placement, if there is one that has this relay.
+    fn review_duties(&self, placement: Option<&Placement>, placed_at: Instant) -> Arc<Duties> {
+        let (own, mut duties) = (&self.holder.address, self.duties.lock());
+        let is_unplaced = placed_at.elapsed() >= UNPLACED_AFTER;
+        if let Some(placement) = placement.filter(|it| it.has(own)) {
+            let followed = placement.shards_ranking(own, HOMES);
+            if followed != duties.followed {
+                self.logs
+                    .tail
+                    .watch
+                    .want(Interest::Upkeep, followed.clone());
+            }
+            *duties = Arc::new(Duties {
+                followed,
+                archived: placement.shards_ranking(own, 1),
+                is_unplaced,
+            });
+        } else if duties.is_unplaced != is_unplaced {
+            Arc::make_mut(&mut duties).is_unplaced = is_unplaced;
+        }
+        duties.clone()
+    }
+
+    fn count_backlog(&self, heads: &Heads, duties: &Duties) {
+        let mut unarchived = 0;
         self.archived.lock().retain(|store, archived| {
             let head = heads.get(store);
-            if let Some(head) = head.filter(|head| *head > archived)
-                && roll.archiver(*store) == Some(&self.holder.address)
-            {
+            if let Some(head) = head.filter(|head| *head > archived && duties.archives(*store)) {
                 unarchived += head.0 - archived.0;
             }
             head.is_some()
@@ -143,8 +205,13 @@ impl Upkeep {
                 .chunks_mut(1)
                 .chain(others.chunks_mut(STORES_IN_A_ROUND));
             let rounds = Vec::from_iter(groups.map(|group| self.archive_group(group)));
+            let (began, has_rounds) = (Instant::now(), !rounds.is_empty());
             if join_all(rounds).await.contains(&true) {
                 heads.mark_changed();
+            } else if has_rounds {
+                // Each round costs PostgreSQL two transactions, however few stores are in it.
+                let pause = self.logs.etcd.tempo.stretched(SWEEP_EVERY / 2) - SWEEP_EVERY / 2;
+                tokio::time::sleep_until(began + pause).await;
             }
         }
     }
@@ -161,13 +228,15 @@ impl Upkeep {
                 tended.entry(*store).or_insert_with(|| Tended::new(*store));
             }
         }
-        let (roll, now) = (self.holder.roll().borrow().clone(), Instant::now());
+        let (duties, now) = (self.duties.lock().clone(), Instant::now());
         let mut due = Vec::new();
         for ((store, one), head) in tended.iter_mut().zip(heads.values()) {
-            if !one.archiver.has_work(&self.logs, *head, now) {
+            if !(duties.is_unplaced || duties.follows(*store))
+                || !one.archiver.has_work(&self.logs, *head, now)
+            {
                 continue;
             }
-            let is_own = roll.archiver(*store) == Some(&self.holder.address);
+            let is_own = duties.archives(*store);
             let pause = match one.last_outcome {
                 Outcome::Failed | Outcome::Unsent => RETRY_AFTER,
                 Outcome::Level if !is_own => STAND_IN_EVERY,
@@ -232,6 +301,16 @@ impl Upkeep {
             .attempt(store, Box::pin(opening))
             .await;
         std::future::pending().await
+    }
+}
+
+impl Duties {
+    fn follows(&self, store: StoreId) -> bool {
+        self.followed.contains(&Shard::of(store))
+    }
+
+    fn archives(&self, store: StoreId) -> bool {
+        self.archived.contains(&Shard::of(store))
     }
 }
 

@@ -41,6 +41,7 @@ pub mod codec;
 mod compose;
 mod cores;
 mod denial;
+mod directions;
 mod entry;
 mod extended;
 pub mod file;

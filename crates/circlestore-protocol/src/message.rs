@@ -36,11 +36,14 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use crate::versions::VERSION;
 use crate::{
     Audience, CircleClaim, CircleId, Denial, Entry, Hash, Offer, OfferTerms, Position, PublicKeys,
     SequenceProof, Signature, SnapshotCopy, SnapshotTerms, Stamp, StoreId, Submission, Versions,
     Wrap, WriteId, codec::digest,
+};
+pub use crate::{
+    directions::{Directions, Inquiry},
+    versions::VERSION,
 };
 
 /// A position, with the start of the relay's hash of the whole log up to it.
@@ -583,6 +586,9 @@ pub enum ToDevice {
     KeepKeys(Vec<Audience>),
     /// Asks a device to log changes that only a relay can tell to be due. It need not.
     ChangesDue(Vec<DueChange>),
+    /// Only for a device that has made an [`Inquiry`], and ahead of the `Challenge` or as the last message. It is for
+    /// whatever dials, and no part of a session.
+    Directions(Directions),
 }
 
 /// A change to the store's roster that a relay [asks for](ToDevice::ChangesDue).

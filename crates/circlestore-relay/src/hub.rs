@@ -16,6 +16,7 @@ use crate::{
     open_stores::{OpenStores, close_idle_stores},
     sequencer::{Router, Sequencer},
     session::{self, Caller},
+    store::Store,
     trimming::trim_stores,
 };
 
@@ -114,6 +115,17 @@ impl Hub {
     /// The stores that it has stopped, and why.
     pub fn alarms(&self) -> BTreeMap<StoreId, Alarm> {
         self.context.alarms()
+    }
+
+    /// How many devices and unused codes each open store has.
+    pub fn enrolled_devices(&self) -> Vec<(StoreId, usize)> {
+        let count = |it: Arc<Store>| {
+            (
+                it.log.id(),
+                it.log.view().state.rosters().store().recipient_count(),
+            )
+        };
+        self.stores.all_opened().into_iter().map(count).collect()
     }
 
     /// Its metrics, in the OpenMetrics text format that Prometheus reads.

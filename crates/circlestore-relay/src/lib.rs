@@ -54,7 +54,9 @@ pub use creation::Creation;
 pub use host::Host;
 pub use hub::Hub;
 pub use limits::Limits;
-pub use server::{AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError};
+pub use server::{
+    AllowCreate, BadRelayName, Config, Relay, RelayName, Renewable, StartError, Visit, Visitors,
+};
 pub use transfer::{
     TransferError, check_checkpoints, end_copying, fill_from_copy, is_partly_copied,
     is_within_a_copy, mark_as_restored, prepare_transfer, read_back, restore, transfer,

@@ -22,6 +22,8 @@ pub(crate) struct Metrics {
     pub connections: Gauge,
     pub connection_limit: Gauge,
     pub turned_away: Counter,
+    pub redirected: Counter,
+    pub moved: Counter,
     pub resting_devices: Gauge,
     pub open_stores: Gauge,
     pub stopped_stores: Gauge,
@@ -76,6 +78,16 @@ impl Metrics {
                 r,
                 "connection_limit",
                 "The most WebSocket connections that this relay takes",
+            ),
+            redirected: new(
+                r,
+                "redirected",
+                "Devices that were sent to another relay as they connected",
+            ),
+            moved: new(
+                r,
+                "moved",
+                "Connected devices that were sent away to even out or drain the load",
             ),
             turned_away: new(
                 r,

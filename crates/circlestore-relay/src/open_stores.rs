@@ -142,6 +142,14 @@ impl OpenStores {
         self.slots.lock().get(&id)?.store.get().cloned()
     }
 
+    pub(crate) fn all_opened(&self) -> Vec<Arc<Store>> {
+        let slots = self.slots.lock();
+        slots
+            .values()
+            .filter_map(|it| it.store.get().cloned())
+            .collect()
+    }
+
     /// Whether a store whose log is empty once had one. Opening it then raises the alarm.
     async fn has_left_traces(&self, id: StoreId) -> Result<bool, EngineError> {
         match self.context.engine().snapshot(id).await {

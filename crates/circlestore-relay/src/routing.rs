@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use async_trait::async_trait;
 use circlestore_protocol::{
     DeviceId, Position, PublicKeys, Report, Standing, StoreId, Submission,
-    message::{EntryReceipt, Refusal},
+    message::{Directions, EntryReceipt, Inquiry, Refusal},
 };
 use futures_util::future::BoxFuture;
 use serde::{Deserialize, Serialize};
@@ -132,6 +132,16 @@ pub trait Router: Send + Sync + 'static {
     /// False while devices are better served by another relay, whatever their store.
     fn is_ready(&self) -> bool {
         true
+    }
+
+    /// Whether this is one of the relays that trim a store and read its files back.
+    fn is_home_of(&self, _store: StoreId) -> bool {
+        true
+    }
+
+    /// What to tell a device that asks as it connects. `has_dialled` says whether its request names a URL's host and port.
+    fn directions(&self, _: Inquiry, _has_dialled: &dyn Fn(&str) -> bool) -> Option<Directions> {
+        None
     }
 
     /// Ends once [`Self::is_in_touch`] is false.

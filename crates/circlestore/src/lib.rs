@@ -86,3 +86,5 @@ pub use sync::{
     Audit, AuditAction, CheckpointRules, ChunkFetch, Log, LogEntry, LogQuery, Rotation, Subject,
     SyncRounds, SyncStatus, Syncer,
 };
+#[doc(hidden)]
+pub use sync::{Itinerary, KnownRelays};

@@ -211,8 +211,9 @@ fn suspensions_and_quotas_outlast_all_of_etcds_disks() {
     let id = &agency.ada.field(&["status"], "store");
     agency.copy_logs(&["stores", "suspend", id]);
     agency.copy_logs(&["stores", "quota", id, "1GB"]);
-    let before = agency.copy_logs(&["stores", "list"]);
+    let mut before = agency.copy_logs(&["stores", "list"]);
     (agency.cluster.members.iter_mut()).for_each(|member| member.relay.stop());
+    before["stores"][0]["relays"] = serde_json::json!([]);
     agency.tell("kill", &agency.names("etcd"));
     agency.lose_disks("etcd", &[1, 2, 3]);
     agency.tell("start", &agency.names("etcd"));

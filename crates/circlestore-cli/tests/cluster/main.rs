@@ -19,6 +19,7 @@ mod files;
 mod load;
 mod mirror;
 mod operators;
+mod placement;
 mod stores;
 
 const SCHEMA: &str = "CREATE TABLE item (id TEXT PRIMARY KEY, body);";

@@ -72,6 +72,16 @@ fn a_move_leaves_alone_a_store_that_the_cluster_has_taken_over() {
     ada.sync();
 }
 
+/// What `stores list` would say of the same stores in an embedded relay's folder.
+fn without_whereabouts(mut list: serde_json::Value) -> serde_json::Value {
+    list.as_object_mut().unwrap().remove("silent_relays");
+    for store in list["stores"].as_array_mut().unwrap() {
+        let store = store.as_object_mut().unwrap();
+        store.retain(|key, _| !["relays", "devices", "devices_by_relay"].contains(&key.as_str()));
+    }
+    list
+}
+
 #[test]
 fn chunks_and_stores_that_no_mirroring_relay_took_reach_the_mirror() {
     let mut cluster = Cluster::start(&[]);
@@ -93,7 +103,7 @@ fn chunks_and_stores_that_no_mirroring_relay_took_reach_the_mirror() {
                 &["restore", "--from-mirror=mirror", "--data=restored"],
             );
             let list = |logs| run(&cluster, &["stores", "list", logs]).json();
-            list("--data=restored") == list("CLUSTER")
+            list("--data=restored") == without_whereabouts(list("CLUSTER"))
         })
     };
     let mut old = cluster.site.relay();

@@ -66,7 +66,8 @@ impl TailFollowing {
         if self.has_caught_up {
             let mut watch_is_level = self.logs.tail.watch.is_level();
             let batch = loop {
-                set(&self.is_level, *watch_is_level.borrow_and_update());
+                let is_level = *watch_is_level.borrow_and_update() && subscription.is_fed();
+                set(&self.is_level, is_level);
                 tokio::select! {
                     biased;
                     batch = subscription.next(self.after) => break batch,

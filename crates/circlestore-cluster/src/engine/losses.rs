@@ -11,7 +11,7 @@ use circlestore_relay::{engine::EngineError, is_within_a_copy};
 use etcd_client::{Txn, TxnOp};
 use tokio::time::sleep;
 
-use super::{Clustered, OpenLogs, SURVEY_EVERY};
+use super::{Clustered, OpenLogs};
 use crate::{
     etcd::{LOSS_KEY, loss_key},
     fault::Fault,
@@ -52,7 +52,7 @@ impl Clustered {
                 logs.check_no_loss(StoreId::default()).await,
                 Err(Fault::MayHaveLostWrites)
             ) {
-                sleep(SURVEY_EVERY).await;
+                sleep(logs.survey_pause()).await;
             }
             tracing::error!("EVERY STORE STOPPED: {}", Fault::MayHaveLostWrites);
         }

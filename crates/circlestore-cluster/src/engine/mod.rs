@@ -47,7 +47,7 @@ use crate::{
     metrics::ClusterMetrics,
     mirroring::Shift,
     tail::EtcdTail,
-    tls::Credentials,
+    tls::{ClusterTls, Credentials},
 };
 
 const SURVEY_EVERY: Duration = Duration::from_millis(500);
@@ -72,6 +72,7 @@ pub(crate) struct OpenLogs {
     pub tail: EtcdTail,
     pub archive: Archive,
     pub metrics: ClusterMetrics,
+    pub tls: ClusterTls,
     /// While this relay is mirroring.
     pub mirroring: Mutex<Weak<Shift>>,
     files: Option<FileObjects>,
@@ -80,7 +81,8 @@ pub(crate) struct OpenLogs {
     is_full: AtomicBool,
     heeds_losses: AtomicBool,
     has_seen_a_loss: AtomicBool,
-    archive_heard_at: Mutex<Instant>,
+    /// When PostgreSQL will count as silent, unless a node answers first.
+    archive_silent_at: Mutex<Instant>,
     /// The stores whose archive their log does not lead to, and where each then ended.
     stopped: Mutex<BTreeMap<StoreId, (Position, Position)>>,
 }
@@ -89,13 +91,14 @@ impl Clustered {
     /// Checks the settings. It does not wait for etcd or PostgreSQL, either of which may be down.
     pub async fn connect(storage: &ClusterStorage) -> Result<Self, JoinClusterError> {
         let credentials = Credentials::load(storage)?;
-        let etcd = Arc::new(Etcd::new(&storage.etcd, credentials).await?);
+        let etcd = Arc::new(Etcd::new(&storage.etcd, credentials.clone()).await?);
         let metrics = ClusterMetrics::default();
         let logs = Arc::new(OpenLogs {
             tail: EtcdTail::new(etcd.clone(), &metrics),
             etcd,
             archive: Archive::new(storage)?,
             metrics,
+            tls: credentials,
             mirroring: Mutex::default(),
             files: storage.files.as_deref().map(FileObjects::at).transpose()?,
             tail_limit: storage.etcd_limit_bytes,
@@ -103,7 +106,7 @@ impl Clustered {
             is_full: AtomicBool::new(false),
             heeds_losses: AtomicBool::new(false),
             has_seen_a_loss: AtomicBool::new(false),
-            archive_heard_at: Mutex::new(Instant::now()),
+            archive_silent_at: Mutex::new(Instant::now() + SILENT_ARCHIVE),
             stopped: Mutex::default(),
         });
         let surveyed = logs.clone();
@@ -218,12 +221,12 @@ impl OpenLogs {
 
     /// Whether no PostgreSQL node has answered for some time.
     pub fn lacks_archive(&self) -> bool {
-        self.archive_heard_at.lock().elapsed() >= SILENT_ARCHIVE
+        *self.archive_silent_at.lock() <= Instant::now()
     }
 
     /// Ends once no PostgreSQL node has answered for some time.
     async fn archive_is_silent(&self) {
-        let given_up_at = || *self.archive_heard_at.lock() + SILENT_ARCHIVE;
+        let given_up_at = || *self.archive_silent_at.lock();
         while Instant::now() < given_up_at() {
             sleep_until(given_up_at()).await;
         }
@@ -263,6 +266,10 @@ impl OpenLogs {
             })
     }
 
+    fn survey_pause(&self) -> Duration {
+        self.etcd.tempo.stretched(SURVEY_EVERY)
+    }
+
     async fn survey_etcd(&self) {
         let mut reclaim_at = Instant::now() + bound::RECLAIM_EVERY;
         loop {
@@ -272,7 +279,12 @@ impl OpenLogs {
                 self.weigh(bytes, &survey).await;
             }
             self.reclaim_space_if_due(&survey, &mut reclaim_at).await;
+            let mut preferred = self.etcd.members.preferred();
             sleep(SURVEY_EVERY).await;
+            // Requests that turn to another member are the first sign of a new leader.
+            if !self.is_full() && survey.answering == self.etcd.members.nodes().len() {
+                let _ = timeout(self.survey_pause() - SURVEY_EVERY, preferred.changed()).await;
+            }
         }
     }
 
@@ -281,7 +293,7 @@ impl OpenLogs {
             self.metrics
                 .archive_writable
                 .set(self.archive.reach_primary().await.is_ok().into());
-            sleep(SURVEY_EVERY).await;
+            sleep(self.survey_pause()).await;
         }
     }
 
@@ -289,10 +301,13 @@ impl OpenLogs {
         loop {
             let is_readable = self.archive.reach_any().await.is_ok();
             self.metrics.archive_readable.set(is_readable.into());
+            let mut pause = SURVEY_EVERY;
             if is_readable {
-                *self.archive_heard_at.lock() = Instant::now();
+                pause = self.survey_pause();
+                *self.archive_silent_at.lock() =
+                    Instant::now() + pause + (SILENT_ARCHIVE - SURVEY_EVERY);
             }
-            sleep(SURVEY_EVERY).await;
+            sleep(pause).await;
         }
     }
 

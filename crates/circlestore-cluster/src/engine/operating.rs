@@ -114,10 +114,10 @@ impl OpenLogs {
         };
         let txn = Txn::new().and_then([KEY, LOSS_KEY].map(|key| TxnOp::get(key, None)));
         let (kept, has_a_loss) = self.etcd.run(txn, 0, read).await?;
-        match has_a_loss
-            && self.heeds_losses.load(Ordering::Relaxed)
-            && !kept.0.deleted().is_empty()
-        {
+        let has_a_loss = has_a_loss && self.heeds_losses.load(Ordering::Relaxed);
+        // In a large cluster this is read more often than the key alone.
+        self.has_seen_a_loss.fetch_or(has_a_loss, Ordering::Relaxed);
+        match has_a_loss && !kept.0.deleted().is_empty() {
             true => Err(Fault::MayHaveLostWrites),
             false => Ok(kept),
         }

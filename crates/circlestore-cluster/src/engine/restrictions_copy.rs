@@ -4,7 +4,7 @@ use circlestore_relay::engine::{EngineError, Restrictions};
 use etcd_client::{Txn, TxnOp};
 use tokio::time::sleep;
 
-use super::{Clustered, SURVEY_EVERY, operating::KEY};
+use super::{Clustered, operating::KEY};
 use crate::{
     etcd::{TransactionOutcome, unpack},
     fault::Fault,
@@ -23,7 +23,7 @@ impl Clustered {
             if let Err(fault) = self.copy_restrictions_after(&mut copied).await {
                 tracing::debug!(%fault, "cannot copy the restrictions to the archive");
             }
-            sleep(SURVEY_EVERY).await;
+            sleep(self.logs.survey_pause()).await;
         }
     }
 

@@ -9,12 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
 use super::{Interruption, Shift};
-use crate::{
-    Clustered,
-    etcd::Etcd,
-    fault::Fault,
-    sequencing::{Address, LeaseHolder},
-};
+use crate::{Clustered, etcd::Etcd, fault::Fault, placement::Address, sequencing::LeaseHolder};
 
 const KEY: &str = "/circlestore/mirror";
 const READ_EVERY: Duration = Duration::from_millis(500);
@@ -101,7 +96,7 @@ impl Clustered {
 }
 
 impl Shift {
-    /// Keeps the sharers up to date.
+    /// Keeps this relay's part up to date.
     pub(super) async fn follow_enrolment(
         &self,
         owner: MirrorOwner,
@@ -110,11 +105,13 @@ impl Shift {
         let mut roll = holder.roll();
         loop {
             let enrolled = Enrolment::enrol(etcd, holder, owner, false).await?;
-            let read_at = Instant::now() + READ_EVERY;
+            let read_at = Instant::now() + etcd.tempo.stretched(READ_EVERY).min(2 * READ_EVERY);
             while Instant::now() < read_at {
                 let mut alive = enrolled.clone();
                 alive.retain(|relay| roll.borrow().leases.contains_key(relay));
-                (self.sharers).send_if_modified(|it| std::mem::replace(it, alive) != *it);
+                if *self.sharers.borrow() != alive {
+                    self.share_with(alive);
+                }
                 tokio::select! {
                     _ = roll.changed() => {}
                     () = sleep_until(read_at) => {}

@@ -34,7 +34,10 @@ use self::{
 use crate::{
     Clustered,
     fault::Fault,
-    sequencing::{Address, LeaseHolder},
+    placement::Address,
+    sequencing::LeaseHolder,
+    shard::{Shard, Shards, seed_of},
+    tail::Interest,
     upkeep::Heads,
 };
 
@@ -76,6 +79,8 @@ pub(crate) struct Shift {
     relay: Arc<Mirroring>,
     /// The enrolled relays that hold a lease.
     sharers: watch::Sender<BTreeSet<Address>>,
+    /// This relay's part among those.
+    own: watch::Sender<Shards>,
     filings: Filings,
 }
 
@@ -132,6 +137,7 @@ impl Mirroring {
         let shift = Arc::new(Shift {
             relay: self.clone(),
             sharers: watch::Sender::default(),
+            own: watch::Sender::default(),
             filings: Filings::default(),
         });
         *logs.mirroring.lock() = Arc::downgrade(&shift);
@@ -144,6 +150,7 @@ impl Mirroring {
             ended = shift.file(owner) => ended,
         };
         *logs.mirroring.lock() = Weak::new();
+        logs.tail.watch.want(Interest::Mirroring, Shards::new());
         ended
     }
 }
@@ -166,9 +173,18 @@ impl Shift {
     }
 
     fn is_own(&self, store: StoreId) -> bool {
-        let sharers = self.sharers.borrow();
-        let best = (sharers.iter()).max_by_key(|relay| digest("mirror", &(store, relay)));
-        best == Some(&self.relay.holder.address)
+        self.own.borrow().contains(&Shard::of(store))
+    }
+
+    /// Takes the shards that prefer this relay to the other sharers, and mostly have a home here anyway.
+    fn share_with(&self, sharers: BTreeSet<Address>) {
+        let seeds = Vec::from_iter(sharers.iter().map(|it| seed_of(it)));
+        let own = Some(seed_of(&self.relay.holder.address));
+        let is_own = |shard: &Shard| seeds.iter().copied().max_by_key(|it| shard.score(*it)) == own;
+        let shards = Shards::from_iter(Shard::all().filter(is_own));
+        (self.relay.engine.logs.tail.watch).want(Interest::Mirroring, shards.clone());
+        self.own.send_replace(shards);
+        self.sharers.send_replace(sharers);
     }
 }
 

@@ -19,24 +19,22 @@ use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep_until, timeout_at},
 };
 
-use super::{
-    Readiness,
-    roll::{Address, Lease, Roll, SequencerRank},
-};
+use super::Readiness;
 use crate::{
     etcd::{Etcd, FORMAT_KEY, TransactionOutcome, pack, unpack},
     fault::Fault,
     metrics::ClusterMetrics,
+    placement::{Address, Lease, Placement, Profile, Roll, SequencerRank},
+    tempo::RENEW_EVERY,
 };
 
 const LEASES: &str = "/circlestore/relay/";
-pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(125);
-/// A lease ends when it has not been renewed for this much of another relay's [`Roll::witnessed`]
-/// time.
-pub(super) const LAPSE: Duration = Duration::from_millis(750);
+const PROFILES: &str = "/circlestore/profile/";
+/// A relay renews at the pace of a busy one until it has had no request for so long.
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 const SETTLING: Duration = Duration::from_secs(3);
 /// Longer than an election in etcd, so that one of those sends no device away.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
@@ -48,11 +46,16 @@ pub(crate) struct LeaseHolder {
     pub metrics: ClusterMetrics,
     pub readiness: Arc<Readiness>,
     etcd: Arc<Etcd>,
-    roll: watch::Sender<Roll>,
+    roll: watch::Sender<Arc<Roll>>,
+    placement: watch::Sender<Arc<Placement>>,
+    profile: Mutex<Profile>,
+    /// The zone of each of etcd's members, if the operator has said.
+    etcd_zones: Vec<String>,
+    /// Whether a request has come since the last renewal.
+    has_had_a_request: AtomicBool,
     complaints: Mutex<BTreeMap<Address, Instant>>,
     renewed_at: Mutex<Instant>,
     is_draining: AtomicBool,
-    is_cut_off_from_archive: AtomicBool,
     has_news: Notify,
 }
 
@@ -63,10 +66,19 @@ struct Watchman {
     held_since: Duration,
     /// The revision of each lease's last renewal, and when that was first seen.
     seen: BTreeMap<Address, (i64, Duration)>,
+    profiles: BTreeMap<Address, Arc<Profile>>,
+    /// The revision up to which it has read those.
+    revision: i64,
+    busy_at: Option<Instant>,
 }
 
 impl LeaseHolder {
-    pub fn new(address: Address, etcd: Arc<Etcd>, metrics: ClusterMetrics) -> Self {
+    pub fn new(
+        address: Address,
+        etcd: Arc<Etcd>,
+        metrics: ClusterMetrics,
+        etcd_zones: Vec<String>,
+    ) -> Self {
         let (roll, readiness, complaints, is_draining, has_news) = Default::default();
         let renewed_at = Mutex::new(Instant::now());
         Self {
@@ -78,14 +90,52 @@ impl LeaseHolder {
             complaints,
             renewed_at,
             is_draining,
-            is_cut_off_from_archive: false.into(),
+            placement: watch::Sender::default(),
+            profile: Mutex::default(),
+            etcd_zones,
+            has_had_a_request: false.into(),
             has_news,
         }
     }
 
     /// It changes with every renewal.
-    pub fn roll(&self) -> watch::Receiver<Roll> {
+    pub fn roll(&self) -> watch::Receiver<Arc<Roll>> {
         self.roll.subscribe()
+    }
+
+    pub fn roll_now(&self) -> Arc<Roll> {
+        self.roll.borrow().clone()
+    }
+
+    /// It changes only when some store's relays may have.
+    pub fn placement(&self) -> watch::Receiver<Arc<Placement>> {
+        self.placement.subscribe()
+    }
+
+    pub fn placement_now(&self) -> Arc<Placement> {
+        self.placement.borrow().clone()
+    }
+
+    /// Changes what the next renewal says of this relay.
+    pub fn describe(&self, change: impl FnOnce(&mut Profile)) {
+        change(&mut self.profile.lock());
+    }
+
+    pub fn renews_every(&self) -> Duration {
+        self.etcd.tempo.renews_every()
+    }
+
+    /// Notes that writes depend on this relay, or on what it knows of the others.
+    pub fn note_request(&self) {
+        if !self.has_had_a_request.swap(true, Ordering::Relaxed)
+            && self.renews_every() > self.etcd.tempo.due_pause(true)
+        {
+            self.renew_now();
+        }
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.is_draining.load(Ordering::Relaxed)
     }
 
     /// The log format that the cluster is using.
@@ -94,17 +144,16 @@ impl LeaseHolder {
     }
 
     pub fn is_in_touch(&self) -> bool {
-        self.renewed_at.lock().elapsed() < OUT_OF_TOUCH
+        self.renewed_at.lock().elapsed() < OUT_OF_TOUCH + self.renews_every() - RENEW_EVERY
     }
 
     /// Whether other relays can reach PostgreSQL, and this one cannot.
     pub fn is_cut_off_from_archive(&self) -> bool {
-        self.is_cut_off_from_archive.load(Ordering::Relaxed)
+        self.profile.lock().is_cut_off_from_archive
     }
 
     pub fn set_is_cut_off_from_archive(&self, is_cut_off: bool) {
-        self.is_cut_off_from_archive
-            .store(is_cut_off, Ordering::Relaxed);
+        self.describe(|it| it.is_cut_off_from_archive = is_cut_off);
     }
 
     pub fn complain_of(&self, sequencer: &Address) {
@@ -132,11 +181,7 @@ impl LeaseHolder {
     /// Gives the lease up. Renewals must have stopped.
     pub async fn leave(&self) -> Result<(), Fault> {
         self.etcd
-            .run(
-                Txn::new().and_then([TxnOp::delete(key(&self.address), None)]),
-                0,
-                |_| Ok(()),
-            )
+            .run(Txn::new().and_then(deletes(&self.address)), 0, |_| Ok(()))
             .await
     }
 
@@ -144,12 +189,21 @@ impl LeaseHolder {
     pub async fn hold(&self, stopped: impl Fn() -> BTreeSet<StoreId>) {
         let mut watchman = Watchman::default();
         loop {
-            let due = Instant::now() + RENEW_EVERY;
-            if let Err(fault) = self.renew(&mut watchman, &stopped()).await {
-                tracing::warn!(%fault, "cannot renew this relay's lease");
+            let began = Instant::now();
+            let pause = match self.renew(&mut watchman, &stopped()).await {
+                Ok(()) => self.renews_every(),
+                Err(fault) => {
+                    tracing::warn!(%fault, "cannot renew this relay's lease");
+                    RENEW_EVERY
+                }
+            };
+            let earliest = Instant::now() + RENEW_EVERY / 10;
+            if timeout_at(earliest.max(began + pause), self.has_news.notified())
+                .await
+                .is_ok()
+            {
+                sleep_until(earliest).await;
             }
-            sleep(RENEW_EVERY / 10).await;
-            let _ = timeout_at(due, self.has_news.notified()).await;
         }
     }
 
@@ -170,26 +224,52 @@ impl LeaseHolder {
             .get(&self.address)
             .map_or(0, |(revision, _)| *revision);
         let mark = TxnOp::get(FORMAT_KEY, None);
+        let news = TxnOp::get(
+            PROFILES,
+            Some((GetOptions::new().with_prefix()).with_min_mod_revision(watchman.revision + 1)),
+        );
+        let mut puts = vec![TxnOp::put(own.clone(), pack(&lease), None)];
+        let profile = self.profile(watchman);
+        if watchman.profiles.get(&self.address).map(Arc::as_ref) != Some(&profile) {
+            puts.push(TxnOp::put(
+                format!("{PROFILES}{}", self.address),
+                pack(&profile),
+                None,
+            ));
+        }
+        let reads = vec![all, mark, news];
         let txn = Txn::new()
-            .when([Compare::mod_revision(own.clone(), CompareOp::Equal, last)])
-            .and_then([
-                TxnOp::put(own, pack(&lease), None),
-                all.clone(),
-                mark.clone(),
-            ])
-            .or_else([all, mark]);
+            .when([Compare::mod_revision(own, CompareOp::Equal, last)])
+            .and_then([puts, reads.clone()].concat())
+            .or_else(reads);
         let read = |found: TransactionOutcome| {
             if let Some(mark) = found.read(1).first() {
                 self.etcd.format.note(unpack(mark)?);
             }
-            found.read(0).iter().map(renewal).collect()
+            let renewals: Result<Vec<_>, _> = found.read(0).iter().map(renewal).collect();
+            Ok((renewals?, profiles_in(found.read(2)), found.revision))
         };
-        let renewals = self.etcd.run(txn, 0, read).await?;
+        let asked_at = Instant::now();
+        let (renewals, profiles, revision) = self.etcd.run(txn, 0, read).await?;
 
         let since_last = std::mem::replace(&mut *self.renewed_at.lock(), Instant::now()).elapsed();
-        watchman.witnessed += since_last.min(RENEW_EVERY);
-        let (leases, lapsed) = watchman.sort(renewals);
-        if !leases.contains_key(&self.address) {
+        // If this one was held up, then so may the others' have been, for all of the pause.
+        let was_prompt =
+            asked_at.elapsed() < RENEW_EVERY && since_last < self.renews_every() + 2 * RENEW_EVERY;
+        watchman.witnessed += since_last.min(if was_prompt {
+            self.renews_every()
+        } else {
+            RENEW_EVERY
+        });
+        // An etcd that has lost data counts from the start again.
+        watchman.revision = if revision < watchman.revision {
+            0
+        } else {
+            revision
+        };
+        watchman.profiles.extend(profiles);
+        let (roll, lapsed) = watchman.sort(renewals);
+        if !roll.leases.contains_key(&self.address) {
             tracing::warn!(
                 relay = self.address,
                 "this relay's lease was ended, so it takes a new one"
@@ -197,18 +277,41 @@ impl LeaseHolder {
             watchman.held_since = watchman.witnessed;
             self.renew_now();
         }
-        self.publish(Roll {
-            leases,
-            witnessed: watchman.witnessed,
-        });
+        self.publish(roll);
         for (relay, revision) in lapsed {
             self.end(&relay, revision).await?;
         }
         Ok(())
     }
 
+    fn profile(&self, watchman: &mut Watchman) -> Profile {
+        let roll = self.roll_now();
+        let has_a_complaint = roll.leases.values().any(|it| !it.unreachable.is_empty());
+        if self.has_had_a_request.swap(false, Ordering::Relaxed) || has_a_complaint {
+            watchman.busy_at = Some(Instant::now());
+        }
+        let is_busy = watchman.busy_at.is_some_and(|it| it.elapsed() < IDLE_AFTER);
+        // Relays of another version know only the fastest pace.
+        let is_mixed =
+            self.log_format() != MARK || roll.leases.values().any(|it| it.log_format != MARK);
+        self.etcd
+            .tempo
+            .share_among(if is_mixed { 1 } else { roll.leases.len() });
+        let leaders_zone = self
+            .etcd
+            .leader
+            .lock()
+            .and_then(|it| self.etcd_zones.get(it));
+        let profile = self.profile.lock();
+        Profile {
+            renews_every: self.etcd.tempo.due_pause(is_busy || self.is_draining()),
+            is_beside_leader: leaders_zone.is_some() && leaders_zone == profile.zone.as_ref(),
+            ..profile.clone()
+        }
+    }
+
     fn lease(&self, held_for: Duration, stopped: &BTreeSet<StoreId>) -> Lease {
-        let standing = match self.is_draining.load(Ordering::Relaxed) {
+        let standing = match self.is_draining() {
             true => SequencerRank::Draining,
             false if held_for < SETTLING => SequencerRank::Settling,
             false => SequencerRank::Settled,
@@ -233,7 +336,14 @@ impl LeaseHolder {
         self.metrics
             .settled_relays
             .set(roll.settled().count() as i64);
-        self.roll.send_replace(roll);
+        self.etcd
+            .tempo
+            .set_renews_every(roll.renews_every(&self.address));
+        let placement = Placement::of(&roll);
+        if **self.placement.borrow() != placement {
+            self.placement.send_replace(placement.into());
+        }
+        self.roll.send_replace(roll.into());
     }
 
     /// Ends another relay's lease, unless it has been renewed after all.
@@ -244,7 +354,7 @@ impl LeaseHolder {
                 CompareOp::Equal,
                 revision,
             )])
-            .and_then([TxnOp::delete(key(relay), None)]);
+            .and_then(deletes(relay));
         if self.etcd.run(txn, 0, |outcome| Ok(outcome.held)).await? {
             tracing::warn!(relay, "ended the lease of a silent relay");
         }
@@ -254,26 +364,45 @@ impl LeaseHolder {
 
 impl Watchman {
     /// The leases that hold, and those that have lapsed.
-    fn sort(
-        &mut self,
-        renewals: Vec<(Address, i64, Lease)>,
-    ) -> (BTreeMap<Address, Lease>, Vec<(Address, i64)>) {
-        let (before, mut leases, mut lapsed) =
-            (std::mem::take(&mut self.seen), BTreeMap::new(), Vec::new());
+    fn sort(&mut self, renewals: Vec<(Address, i64, Lease)>) -> (Roll, Vec<(Address, i64)>) {
+        (self.profiles).retain(|relay, _| renewals.iter().any(|it| it.0 == *relay));
+        let (before, mut lapsed) = (std::mem::take(&mut self.seen), Vec::new());
+        let mut roll = Roll {
+            leases: BTreeMap::new(),
+            profiles: self.profiles.clone(),
+            witnessed: self.witnessed,
+        };
         for (relay, revision, lease) in renewals {
             let since = before
                 .get(&relay)
                 .filter(|seen| seen.0 == revision)
                 .map_or(self.witnessed, |seen| seen.1);
             self.seen.insert(relay.clone(), (revision, since));
-            if self.witnessed - since >= LAPSE {
+            if self.witnessed - since >= roll.lapse(&relay) {
                 lapsed.push((relay, revision));
             } else {
-                leases.insert(relay, lease);
+                roll.leases.insert(relay, lease);
             }
         }
-        (leases, lapsed)
+        (roll, lapsed)
     }
+}
+
+/// The roll as etcd has it, for someone who holds no lease.
+pub(crate) async fn read_roll(etcd: &Etcd) -> Result<Roll, Fault> {
+    let reads = [LEASES, PROFILES].map(|it| TxnOp::get(it, Some(GetOptions::new().with_prefix())));
+    let read = |found: TransactionOutcome| {
+        let leases = found
+            .read(0)
+            .iter()
+            .map(|it| renewal(it).map(|(relay, _, lease)| (relay, lease)));
+        Ok(Roll {
+            leases: leases.collect::<Result<_, _>>()?,
+            profiles: profiles_in(found.read(1)),
+            witnessed: Duration::ZERO,
+        })
+    };
+    etcd.run(Txn::new().and_then(reads), 0, read).await
 }
 
 /// Whether any relay has a lease. That of a killed relay stays until another relay ends it.
@@ -286,6 +415,19 @@ pub(crate) async fn has_leases(etcd: &Etcd) -> Result<bool, Fault> {
 
 fn key(relay: &Address) -> String {
     format!("{LEASES}{relay}")
+}
+
+fn deletes(relay: &Address) -> [TxnOp; 2] {
+    [LEASES, PROFILES].map(|prefix| TxnOp::delete(format!("{prefix}{relay}"), None))
+}
+
+/// One that cannot be read may be of a later version.
+fn profiles_in(found: &[KeyValue]) -> BTreeMap<Address, Arc<Profile>> {
+    let profile = |kept: &KeyValue| {
+        let relay = kept.key_str().ok()?.strip_prefix(PROFILES)?;
+        Some((relay.into(), Arc::new(unpack(kept).ok()?)))
+    };
+    found.iter().filter_map(profile).collect()
 }
 
 fn renewal(kept: &KeyValue) -> Result<(Address, i64, Lease), Fault> {

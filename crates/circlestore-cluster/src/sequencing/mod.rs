@@ -8,40 +8,47 @@ mod lease;
 mod link;
 mod peers;
 mod readiness;
-mod roll;
 mod route;
 mod serving;
 mod wire;
 
 use std::sync::Arc;
 
-use circlestore_protocol::StoreId;
+use circlestore_protocol::{
+    StoreId,
+    message::{Directions, Inquiry},
+};
 use circlestore_relay::engine::MARK;
 use circlestore_relay::sequencer::{Router, Sequencer};
 use futures_util::future::BoxFuture;
 use tokio::{runtime::Handle, sync::watch};
 
 pub(crate) use self::{
-    lease::{LeaseHolder, RENEW_EVERY, has_leases},
+    lease::{LeaseHolder, has_leases, read_roll},
+    link::ask_for_census,
     readiness::Readiness,
-    roll::Address,
     serving::PeerServer,
 };
 use self::{peers::Peers, route::SequencerRoute};
-use crate::tls::ClusterTls;
+use crate::{placement::HOMES, shard::Shard, steering::Steering, tls::ClusterTls};
 
 /// Sends each store's requests to the relay that the leases name.
 pub(crate) struct ByLease {
     holder: Arc<LeaseHolder>,
+    steering: Arc<Steering>,
     peers: watch::Sender<Peers>,
+    /// Changes only when some store may have lost its way to its sequencer. Every open store waits on it.
+    trouble: watch::Sender<()>,
     /// A session opens a store, but its route must not run among the sessions.
     upkeep: Handle,
 }
 
 impl ByLease {
-    pub fn new(holder: Arc<LeaseHolder>) -> Self {
+    pub fn new(steering: Arc<Steering>) -> Self {
         Self {
-            holder,
+            holder: steering.holder.clone(),
+            steering,
+            trouble: watch::Sender::default(),
             peers: watch::Sender::default(),
             upkeep: Handle::current(),
         }
@@ -49,7 +56,7 @@ impl ByLease {
 
     /// Keeps the links to the other relays, for ever.
     pub async fn follow_peers(self: Arc<Self>, tls: ClusterTls) {
-        peers::follow_peers(&self.holder, tls, &self.peers).await;
+        peers::follow_peers(&self.holder, tls, &self.peers, &self.trouble).await;
     }
 }
 
@@ -64,16 +71,28 @@ impl Router for ByLease {
     fn is_in_touch(&self, store: StoreId) -> bool {
         self.holder.log_format() == MARK
             && self.holder.is_in_touch()
-            && self.is_ready()
+            && !self.holder.is_cut_off_from_archive()
             && !self.peers.borrow().is_cut_off(store)
     }
 
     fn is_ready(&self) -> bool {
-        !self.holder.is_cut_off_from_archive()
+        !self.holder.is_cut_off_from_archive() && !self.holder.is_draining()
+    }
+
+    fn is_home_of(&self, store: StoreId) -> bool {
+        (self.holder.placement_now()).ranks(&self.holder.address, Shard::of(store), HOMES)
+    }
+
+    fn directions(
+        &self,
+        inquiry: Inquiry,
+        has_dialled: &dyn Fn(&str) -> bool,
+    ) -> Option<Directions> {
+        self.steering.directions(inquiry, has_dialled)
     }
 
     fn until_out_of_touch(&self, store: StoreId) -> BoxFuture<'_, ()> {
-        let mut peers = self.peers.subscribe();
-        Box::pin(async move { while self.is_in_touch(store) && peers.changed().await.is_ok() {} })
+        let mut trouble = self.trouble.subscribe();
+        Box::pin(async move { while self.is_in_touch(store) && trouble.changed().await.is_ok() {} })
     }
 }

@@ -4,7 +4,13 @@
 //! unanswered are sent again in their order, and a sequencer recognises an entry that is already in
 //! the log. So a takeover ends no session.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    future::{poll_fn, ready},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use circlestore_protocol::StoreId;
@@ -13,11 +19,12 @@ use futures_util::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch},
-    time::{Instant, sleep, sleep_until},
+    time::{Instant, sleep},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{lease::LeaseHolder, peers::Peers, roll::Address, serving::answers};
+use super::{lease::LeaseHolder, link::LATE_AFTER, peers::Peers, serving::answers};
+use crate::placement::Address;
 
 /// A request takes its share of the bytes, and at least as much as lets only so many in.
 pub(super) const QUEUE_REQUESTS: usize = 16_384;
@@ -89,6 +96,7 @@ impl Drop for SequencerRoute {
 impl Sequencer for SequencerRoute {
     async fn ask(&self, request: Request) -> PendingAnswer {
         let (answer, ticket) = oneshot::channel();
+        self.courier.holder.note_request();
         if matches!(request, Request::Report { .. }) {
             self.courier.carries_reports.send_replace(true);
         }
@@ -135,18 +143,18 @@ impl Courier {
             };
             tokio::select! {
                 biased;
-                () = self.await_change(current.as_ref()) => {}
                 () = attempt => {}
+                () = self.await_change(current.as_ref()) => {}
             }
         }
     }
 
     fn sequencer(&self) -> Option<Address> {
-        let roll = &self.peers.borrow().roll;
+        let peers = self.peers.borrow();
         if *self.carries_reports.borrow() {
-            roll.lasting_sequencer(self.store).cloned()
+            peers.lasting_sequencer(self.store).cloned()
         } else {
-            roll.sequencer(self.store).cloned()
+            peers.sequencer(self.store).cloned()
         }
     }
 
@@ -170,27 +178,43 @@ impl Courier {
         !unanswered.is_empty()
     }
 
-    /// Ends when the sequencer changes, or there are requests to give up.
+    /// Ends when the sequencer of a waiting request changes, or there are requests to give up. While none waits, no news of
+    /// the other relays wakes this store.
     async fn await_change(&self, current: Option<&Address>) {
         let (mut peers, mut reports) = (self.peers.clone(), self.carries_reports.subscribe());
-        while !peers.borrow_and_update().is_hopeless(current)
-            && self.sequencer().as_ref() == current
-        {
-            let oldest = self.unanswered.lock().front().map(|pending| pending.since);
-            if oldest.is_some_and(|since| since.elapsed() >= PATIENCE) {
+        loop {
+            let oldest = self
+                .until(|it| it.front().map(|pending| pending.since))
+                .await;
+            if peers.borrow_and_update().is_hopeless(current)
+                || self.sequencer().as_ref() != current
+                || oldest.elapsed() >= PATIENCE
+            {
                 return;
             }
+            if oldest.elapsed() >= LATE_AFTER
+                && let Some(link) = current.and_then(|it| peers.borrow().links.get(it).cloned())
+            {
+                link.note_late_request();
+            }
             tokio::select! {
+                biased;
+                () = self.until(|it| it.is_empty().then_some(())) => {}
                 Ok(()) = peers.changed() => {}
                 _ = reports.changed() => {}
-                () = sleep_until(oldest.unwrap_or_else(Instant::now) + PATIENCE) => {}
+                () = sleep(LATE_AFTER) => {}
             }
         }
     }
 
+    /// It needs no waker: only the conversation changes the unanswered requests, and this is polled right after that.
+    async fn until<T>(&self, found: impl Fn(&VecDeque<Pending>) -> Option<T>) -> T {
+        poll_fn(|_| found(&self.unanswered.lock()).map_or(Poll::Pending, Poll::Ready)).await
+    }
+
     /// Passes requests and answers until the sequencer leaves one unanswered.
     async fn converse(&self, sequencer: &Address, queue: &mut mpsc::UnboundedReceiver<Pending>) {
-        let requests = self.requests(queue);
+        let requests = self.requests(sequencer, queue);
         let mut replies = match self.peers.borrow().links.get(sequencer) {
             Some(link) => link.converse(self.store, requests),
             None if *sequencer == self.holder.address => {
@@ -213,9 +237,11 @@ impl Courier {
         }
     }
 
-    /// All that is unanswered, then each new request, which counts as unanswered from then on.
+    /// All that is unanswered, then each new request, which counts as unanswered from then on. They end with one
+    /// that belongs to another sequencer.
     fn requests<'a>(
         &'a self,
+        sequencer: &'a Address,
         queue: &'a mut mpsc::UnboundedReceiver<Pending>,
     ) -> impl Stream<Item = Request> + 'a {
         let send = |pending: &mut Pending| {
@@ -225,10 +251,11 @@ impl Courier {
         };
         let earlier: Vec<_> = self.unanswered.lock().iter_mut().map(send).collect();
         let new = stream::poll_fn(|cx| queue.poll_recv(cx)).map(move |mut pending| {
-            let request = send(&mut pending);
+            let is_its_turn = self.sequencer().as_ref() == Some(sequencer);
+            let request = is_its_turn.then(|| send(&mut pending));
             self.unanswered.lock().push_back(pending);
             request
         });
-        stream::iter(earlier).chain(new)
+        stream::iter(earlier).chain(new.scan((), |(), request| ready(request)))
     }
 }

@@ -1,19 +1,10 @@
 //! Answering the requests that other relays forward.
 
-use std::{
-    collections::BTreeMap,
-    io,
-    ops::RangeInclusive,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::BTreeMap, io, ops::RangeInclusive, sync::Arc, time::Duration};
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::{
-    Hub,
+    Hub, Visitors,
     sequencer::{Request, Sequencer, SequencerAnswer},
 };
 use futures_util::{
@@ -25,7 +16,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::mpsc,
     task::JoinSet,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{
     codec::{FramedRead, FramedWrite},
@@ -34,7 +25,7 @@ use tokio_util::{
 };
 
 use super::{
-    Readiness,
+    LeaseHolder,
     route::QUEUE_REQUESTS,
     wire::{Call, ConversationId, PeerReply, Socket, VERSIONS, frames, receive, send_all},
 };
@@ -48,7 +39,8 @@ const GREETING_WITHIN: Duration = Duration::from_secs(5);
 pub(crate) struct PeerServer {
     pub tls: ClusterTls,
     pub hub: Arc<Hub>,
-    pub readiness: Arc<Readiness>,
+    pub holder: Arc<LeaseHolder>,
+    pub visitors: Arc<Visitors>,
 }
 
 /// A sequencer's answers, in order, up to the first request that it could not answer.
@@ -102,23 +94,23 @@ impl PeerServer {
             }
             None => Box::new(socket) as Box<dyn Socket>,
         });
-        let has_heard = &AtomicBool::new(true);
-        let mut reader = FramedRead::new(InspectReader::new(reader, hear(has_heard)), frames());
-        let theirs: RangeInclusive<u32> = receive(&mut reader, GREETING_WITHIN).await?;
+        // Neither queue needs a bound, since a caller has only so many of a store's requests unanswered. So
+        // a store whose sequencer is full keeps no other from being heard.
+        let (replies, mut unsent) = mpsc::unbounded_channel();
+        let mut reader = FramedRead::new(InspectReader::new(reader, say_alive(&replies)), frames());
+        let theirs: RangeInclusive<u32> = timeout(GREETING_WITHIN, receive(&mut reader)).await??;
         if !VERSIONS
             .into_iter()
             .any(|version| theirs.contains(&version))
         {
             return Err(io::ErrorKind::InvalidData.into());
         }
-        // Neither queue needs a bound, since a caller has only so many of a store's requests unanswered. So
-        // a store whose sequencer is full keeps no other from being heard.
-        let (replies, mut unsent) = mpsc::unbounded_channel();
         let hearing = async {
             let mut conversations = BTreeMap::new();
             loop {
-                match receive(&mut reader, SILENT_CALLER).await? {
-                    Call::Ping => {}
+                match timeout(SILENT_CALLER, receive(&mut reader)).await?? {
+                    Call::Ping => drop(replies.send(PeerReply::Alive)),
+                    Call::Census => drop(replies.send(PeerReply::Census(self.visitors.census()))),
                     Call::Begin(id, store) => {
                         let (queue, requests) = mpsc::unbounded_channel();
                         let answering = self.clone().answer(id, store, requests, replies.clone());
@@ -128,17 +120,17 @@ impl PeerServer {
                     Call::Request(id, request) => {
                         let (queue, _) =
                             conversations.get(&id).ok_or(io::ErrorKind::InvalidData)?;
+                        self.holder.note_request();
                         let _ = queue.send(request);
                     }
                     Call::End(id) => drop(conversations.remove(&id)),
                 }
             }
         };
-        let alive = || has_heard.swap(false, Relaxed).then_some(PeerReply::Alive);
         let unsent = stream::poll_fn(move |cx| unsent.poll_recv(cx)).boxed();
         tokio::select! {
             ended = hearing => ended,
-            ended = send_all(unsent, (ALIVE_EVERY, alive), FramedWrite::new(writer, frames())) => ended,
+            ended = send_all(unsent, FramedWrite::new(writer, frames())) => ended,
         }
     }
 
@@ -150,7 +142,7 @@ impl PeerServer {
         replies: mpsc::UnboundedSender<PeerReply>,
     ) {
         let opening = self.hub.local_sequencer(store);
-        let reason = match self.readiness.attempt(store, opening).await {
+        let reason = match self.holder.readiness.attempt(store, opening).await {
             Ok(sequencer) => {
                 let requests = stream::poll_fn(move |cx| requests.poll_recv(cx));
                 let mut answers = answers(&*sequencer, requests);
@@ -165,6 +157,16 @@ impl PeerServer {
     }
 }
 
-fn hear(has_heard: &AtomicBool) -> impl Fn(&[u8]) {
-    |_| has_heard.store(true, Relaxed)
+/// A ping can wait behind megabytes of requests, so bytes that keep coming are answered too. A lone request is not.
+fn say_alive(replies: &mpsc::UnboundedSender<PeerReply>) -> impl FnMut(&[u8]) {
+    let (mut heard_at, mut said_at) = (Instant::now(), Instant::now());
+    move |_| {
+        let now = Instant::now();
+        if now - std::mem::replace(&mut heard_at, now) >= 2 * ALIVE_EVERY {
+            said_at = now;
+        } else if now - said_at >= ALIVE_EVERY {
+            said_at = now;
+            let _ = replies.send(PeerReply::Alive);
+        }
+    }
 }

@@ -5,7 +5,7 @@
 //! rest again. The sequencer says that it is alive for as long as it hears the caller, so a cut in either
 //! direction is silence to the caller.
 
-use std::{io, ops::RangeInclusive, task::Poll, time::Duration};
+use std::{collections::BTreeMap, io, ops::RangeInclusive};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -16,10 +16,7 @@ use circlestore_protocol::{
 use circlestore_relay::sequencer::{Request, SequencerAnswer};
 use futures_util::{Stream, StreamExt};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    io::{AsyncRead, AsyncWrite},
-    time::{MissedTickBehavior, interval},
-};
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_util::codec::{FramedRead, FramedWrite, LengthDelimitedCodec};
 
 /// The versions of this exchange that a relay knows.
@@ -34,6 +31,8 @@ pub(super) enum Call {
     Begin(ConversationId, StoreId),
     Request(ConversationId, Request),
     End(ConversationId),
+    /// An operator asks how many devices of each store are connected.
+    Census,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -42,6 +41,7 @@ pub(super) enum PeerReply {
     Answer(ConversationId, SequencerAnswer),
     /// With the reason, if it is that the store cannot be opened.
     Ended(ConversationId, Option<String>),
+    Census(BTreeMap<StoreId, usize>),
 }
 
 pub(super) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -55,31 +55,16 @@ pub(super) fn frames() -> LengthDelimitedCodec {
 
 pub(super) async fn receive<T: DeserializeOwned>(
     reader: &mut FramedRead<impl AsyncRead + Unpin, LengthDelimitedCodec>,
-    within: Duration,
 ) -> io::Result<T> {
-    let frame = tokio::time::timeout(within, reader.next()).await?;
+    let frame = reader.next().await;
     decode(&frame.ok_or(io::ErrorKind::UnexpectedEof)??).or(Err(io::ErrorKind::InvalidData.into()))
 }
 
-/// Sends the messages, and among them whatever `beat` has to say, at once and then regularly. It flushes
-/// whenever it has to wait, so messages that are ready together share a packet.
+/// It flushes whenever it has to wait, so messages that are ready together share a packet.
 pub(super) async fn send_all<T: Serialize>(
-    mut messages: impl Stream<Item = T> + Unpin,
-    (every, beat): (Duration, impl Fn() -> Option<T>),
+    messages: impl Stream<Item = T>,
     writer: FramedWrite<impl AsyncWrite, LengthDelimitedCodec>,
 ) -> io::Result<()> {
-    let mut beats = interval(every);
-    beats.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let next = move |cx: &mut std::task::Context| {
-        while beats.poll_tick(cx).is_ready() {
-            if let Some(message) = beat() {
-                return Poll::Ready(Some(message));
-            }
-        }
-        messages.poll_next_unpin(cx)
-    };
-    futures_util::stream::poll_fn(next)
-        .map(|message| Ok(Bytes::from(encode(&message))))
-        .forward(writer)
-        .await
+    let frames = messages.map(|message| Ok(Bytes::from(encode(&message))));
+    frames.forward(writer).await
 }

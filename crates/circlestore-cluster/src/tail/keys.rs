@@ -16,7 +16,7 @@
 use circlestore_protocol::{Position, StoreId};
 use etcd_client::KeyValue;
 
-use crate::{etcd::HEADS, fault::Fault};
+use crate::{etcd::HEADS, fault::Fault, shard::Shard};
 
 pub(super) const BATCHES: &str = "/circlestore/batch/";
 pub(super) const MOVED: &str = "/circlestore/batch/moved";
@@ -48,6 +48,10 @@ pub(super) fn count_of(halts: &KeyValue) -> Result<u64, Fault> {
 
 pub(super) fn batches(store: StoreId) -> String {
     format!("{BATCHES}{store}/")
+}
+
+pub(super) fn batches_in(shard: Shard) -> String {
+    format!("{BATCHES}{shard}")
 }
 
 pub(super) fn batch(store: StoreId, last: Position, bytes: usize) -> String {

@@ -2,6 +2,7 @@
 
 mod batches;
 mod combining;
+mod coverage;
 mod halts;
 mod keys;
 mod watch;
@@ -12,8 +13,8 @@ use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{engine::Batch, record::Tip};
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp};
 
-pub(crate) use self::watch::Subscription;
 use self::{combining::Combiner, watch::SharedWatch};
+pub(crate) use self::{coverage::Interest, watch::Subscription};
 use crate::{
     archive::Edition,
     etcd::{Etcd, HEADS, LOSS_KEY, TransactionOutcome, loss_key, pack, restore_mark, unpack},

@@ -1,7 +1,7 @@
-//! One watch on the appends of every store, and one check that it is level with etcd.
+//! One watch on the appends of the stores that this relay [needs](super::coverage), and one check that it is level with etcd.
 //!
 //! A watch only ever starts at the present, since one that started in the past could arrive as a single
-//! huge message. So each new watch ends every [`Subscription`]. Its holder subscribes again, and then reads
+//! huge message. So each new watch ends the [`Subscription`]s that it takes in. Its holder subscribes again, and then reads
 //! whatever it has missed.
 
 use std::{
@@ -20,18 +20,24 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use tokio::{
     runtime::Handle,
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch},
-    time::{Instant, sleep, sleep_until, timeout},
+    sync::{Notify, OwnedSemaphorePermit, Semaphore, mpsc, watch},
+    time::{Instant, sleep_until, timeout, timeout_at},
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{full_records_after, keys};
+use super::{
+    coverage::{Coverage, Interest},
+    full_records_after, keys,
+};
 use crate::{
     etcd::{Etcd, FORMAT_KEY, unpack},
     fault::Fault,
+    shard::{Shard, Shards},
 };
 
-const CHECK_EVERY: Duration = Duration::from_millis(125);
+const CANCEL_EVERY: Duration = Duration::from_secs(10);
+/// etcd numbers the first watch of a stream below this, and each shard has the number that is so much more than its own.
+const FIRST_SHARD_ID: i64 = 1;
 /// While a check takes longer than this, the watch does not count as level.
 const DOUBT_AFTER: Duration = Duration::from_millis(250);
 /// A member says nothing of its progress while it is catching up, so it is asked again.
@@ -54,10 +60,24 @@ pub(crate) struct SharedWatch {
 
 struct Watcher {
     etcd: Arc<Etcd>,
+    /// This is locked after `coverage`.
     subscribers: Mutex<BTreeMap<StoreId, Vec<Subscriber>>>,
-    appended: Mutex<BTreeMap<StoreId, Position>>,
+    coverage: Mutex<Coverage>,
+    needs_more: Notify,
+    appended: Mutex<Appended>,
+    has_news: Notify,
+    heard_at: Mutex<Instant>,
     is_level: watch::Sender<bool>,
     ended_watches: Counter,
+}
+
+/// What the watch has seen of the shards that somebody has an [`Interest`] in.
+#[derive(Default)]
+pub(crate) struct Appended {
+    /// The logs that have grown, and where they then ended.
+    pub heads: BTreeMap<StoreId, Position>,
+    /// Whether others may have, before they were watched.
+    pub has_gaps: bool,
 }
 
 struct Subscriber {
@@ -77,7 +97,11 @@ impl SharedWatch {
         let watcher = Watcher {
             etcd,
             subscribers: Mutex::default(),
+            coverage: Mutex::default(),
+            needs_more: Notify::new(),
             appended: Mutex::default(),
+            has_news: Notify::new(),
+            heard_at: Mutex::new(Instant::now()),
             is_level: watch::Sender::new(false),
             ended_watches,
         };
@@ -94,7 +118,12 @@ impl SharedWatch {
             batches: sender,
             room: Semaphore::new(UNREAD_BYTES).into(),
         };
+        let coverage = watcher.coverage.lock();
         (watcher.subscribers.lock().entry(store).or_default()).push(subscriber);
+        if !coverage.includes(Shard::of(store)) {
+            watcher.needs_more.notify_one();
+        }
+        drop(coverage);
         Subscription {
             store,
             watcher,
@@ -107,9 +136,25 @@ impl SharedWatch {
         self.started().is_level.subscribe()
     }
 
-    /// The logs that it has seen grow since the last call, and where they then ended.
-    pub fn take_appended(&self) -> BTreeMap<StoreId, Position> {
+    /// Replaces the shards that are watched for one purpose.
+    pub fn want(&self, interest: Interest, shards: Shards) {
+        self.watcher.coverage.lock().want(interest, shards);
+        self.watcher.needs_more.notify_one();
+        self.watcher.note_gap();
+    }
+
+    pub fn is_wanted(&self, store: StoreId) -> bool {
+        self.watcher.coverage.lock().is_wanted(Shard::of(store))
+    }
+
+    /// What it has seen since the last call.
+    pub fn take_appended(&self) -> Appended {
         std::mem::take(&mut self.started().appended.lock())
+    }
+
+    /// Ends once there may be something to take.
+    pub async fn has_news(&self) {
+        self.started().has_news.notified().await;
     }
 
     fn started(&self) -> &Arc<Watcher> {
@@ -130,6 +175,7 @@ impl Watcher {
                 _ = preferred.changed() => {}
             }
             self.set_level(false);
+            self.coverage.lock().forget_watch();
             self.ended_watches.inc();
             sleep_until(next_at).await;
         }
@@ -137,15 +183,18 @@ impl Watcher {
 
     async fn watch(&self, member: usize) -> Result<Infallible, Fault> {
         let mut client = self.etcd.members.nodes()[member].clients().watch.clone();
-        let options = WatchOptions::new()
-            .with_prefix()
-            .with_filters([WatchFilterType::NoDelete]);
-        let started = timeout(3 * SILENCE, client.watch(keys::BATCHES, Some(options))).await;
+        let takes_all = self.coverage.lock().wants_most();
+        let key = if takes_all {
+            keys::BATCHES
+        } else {
+            keys::MOVED
+        };
+        let started = timeout(3 * SILENCE, client.watch(key, Some(puts_under_a_prefix()))).await;
         let (requests, responses) = started.or(Err(Fault::WatchEnded))??.split();
         let (reach, reached) = watch::channel(0);
         tokio::select! {
-            ended = self.hear(responses, reach) => ended,
-            ended = self.keep_checking(requests, reached) => ended,
+            ended = self.hear(responses, takes_all, reach) => ended,
+            ended = self.keep_checking(requests, takes_all, reached) => ended,
         }
     }
 
@@ -153,22 +202,69 @@ impl Watcher {
     async fn hear(
         &self,
         mut responses: WatchResponseStream,
+        takes_all: bool,
         reached: watch::Sender<i64>,
     ) -> Result<Infallible, Fault> {
-        while let Some(response) = responses.message().await?.filter(|it| !it.canceled()) {
-            if response.created() {
-                self.subscribers.lock().clear();
+        while let Some(response) = responses.message().await? {
+            // A member that is stuck may go on saying how far it has got.
+            if response.created() || !response.events().is_empty() {
+                *self.heard_at.lock() = Instant::now();
+            }
+            let shard = u16::try_from(response.watch_id() - FIRST_SHARD_ID)
+                .ok()
+                .map(Shard);
+            if response.canceled() {
+                let was_asked_for = shard.is_some_and(|it| !self.coverage.lock().includes(it));
+                match was_asked_for && !response.created() {
+                    true => continue,
+                    false => break,
+                }
+            }
+            if response.created() && (takes_all || shard.is_some()) {
+                self.begin(shard);
             }
             let mut revision = response.header().map_or(0, |header| header.revision());
             for batch in response.events().iter().filter_map(|event| event.kv()) {
                 self.pass_on(batch)?;
                 revision = batch.mod_revision();
             }
-            reached.send_if_modified(|known| {
-                std::mem::replace(known, revision.max(*known)) < revision
-            });
+            // What is sent for one shard says nothing of how far the others have got.
+            if takes_all || response.events().is_empty() && !response.created() {
+                reached.send_if_modified(|known| {
+                    let has_moved = std::mem::replace(known, revision.max(*known)) < revision;
+                    if has_moved {
+                        *self.heard_at.lock() = Instant::now();
+                    }
+                    has_moved
+                });
+            }
         }
         Err(Fault::WatchEnded)
+    }
+
+    /// Follows etcd's word that it sends a shard's appends from now on, or every shard's.
+    fn begin(&self, shard: Option<Shard>) {
+        let (mut coverage, mut subscribers) = (self.coverage.lock(), self.subscribers.lock());
+        match shard {
+            Some(shard) => {
+                coverage.note_begun(shard);
+                subscribers
+                    .extract_if(shard.stores(), |_, _| true)
+                    .for_each(drop);
+            }
+            None => {
+                coverage.has_all = true;
+                subscribers.clear();
+            }
+        }
+        if shard.is_none_or(|it| coverage.is_wanted(it)) {
+            self.note_gap();
+        }
+    }
+
+    fn note_gap(&self) {
+        self.appended.lock().has_gaps = true;
+        self.has_news.notify_one();
     }
 
     fn pass_on(&self, batch: &KeyValue) -> Result<(), Fault> {
@@ -177,7 +273,10 @@ impl Watcher {
             return Ok(());
         }
         let (store, end) = keys::store_and_end_of(batch)?;
-        self.appended.lock().insert(store, end);
+        if self.coverage.lock().is_wanted(Shard::of(store)) {
+            self.appended.lock().heads.insert(store, end);
+            self.has_news.notify_one();
+        }
         let takes_it = |subscriber: &Subscriber| {
             let room = subscriber.room.clone();
             let room = room.try_acquire_many_owned(batch.value().len() as u32);
@@ -192,20 +291,68 @@ impl Watcher {
     async fn keep_checking(
         &self,
         mut requests: WatchRequestSender,
+        takes_all: bool,
         mut reached: watch::Receiver<i64>,
     ) -> Result<Infallible, Fault> {
-        loop {
-            let mut check = std::pin::pin!(self.check(&mut requests, &mut reached));
-            match timeout(DOUBT_AFTER, &mut check).await {
-                Ok(outcome) => outcome?,
-                Err(_) => {
-                    self.set_level(false);
-                    check.await?;
-                }
+        let (mut check_at, mut cancel_at) = (Instant::now(), Instant::now() + CANCEL_EVERY);
+        let mut may_need_more = true;
+        while self.coverage.lock().wants_most() == takes_all {
+            if !takes_all && may_need_more {
+                self.ask_for_shards(&mut requests).await?;
             }
-            self.set_level(true);
-            sleep(CHECK_EVERY).await;
+            if Instant::now() >= cancel_at {
+                cancel_at = Instant::now() + CANCEL_EVERY;
+                self.cancel_shards(&mut requests).await?;
+            }
+            if Instant::now() >= check_at {
+                let mut check = std::pin::pin!(self.check(&mut requests, &mut reached));
+                match timeout(DOUBT_AFTER, &mut check).await {
+                    Ok(outcome) => outcome?,
+                    Err(_) => {
+                        self.set_level(false);
+                        check.await?;
+                    }
+                }
+                self.set_level(true);
+                check_at = Instant::now() + self.etcd.tempo.renews_every();
+            }
+            may_need_more = timeout_at(check_at, self.needs_more.notified())
+                .await
+                .is_ok();
         }
+        Err(Fault::WatchEnded)
+    }
+
+    fn followed(&self) -> Shards {
+        self.subscribers
+            .lock()
+            .keys()
+            .copied()
+            .map(Shard::of)
+            .collect()
+    }
+
+    async fn ask_for_shards(&self, requests: &mut WatchRequestSender) -> Result<(), Fault> {
+        let missing = self.coverage.lock().take_missing(self.followed());
+        for shard in missing {
+            let options = puts_under_a_prefix().with_watch_id(id_of(shard));
+            let asking = requests.watch(keys::batches_in(shard), Some(options));
+            timeout(SILENCE, asking)
+                .await
+                .or(Err(Fault::WatchEnded))??;
+        }
+        Ok(())
+    }
+
+    async fn cancel_shards(&self, requests: &mut WatchRequestSender) -> Result<(), Fault> {
+        let unneeded = self.coverage.lock().take_unneeded(&self.followed());
+        for shard in unneeded {
+            let asking = requests.cancel(id_of(shard));
+            timeout(SILENCE, asking)
+                .await
+                .or(Err(Fault::WatchEnded))??;
+        }
+        Ok(())
     }
 
     /// Waits until the watch has got as far as etcd had when this was called.
@@ -217,15 +364,15 @@ impl Watcher {
         let before = *reached.borrow();
         let any_read = Txn::new().and_then([TxnOp::get(FORMAT_KEY, None)]);
         let revision = self.etcd.run(any_read, 0, |it| Ok(it.revision)).await?;
-        let mut moved_at = Instant::now();
-        while *reached.borrow_and_update() < revision && moved_at.elapsed() < SILENCE {
+        let asked_at = Instant::now();
+        let is_alive = || asked_at.max(*self.heard_at.lock()).elapsed() < SILENCE;
+        while *reached.borrow_and_update() < revision && is_alive() {
             let ask = async {
                 requests.request_progress().await.ok()?;
                 reached.changed().await.ok()
             };
             if let Ok(answer) = timeout(ASK_AGAIN_AFTER, ask).await {
                 answer.ok_or(Fault::WatchEnded)?;
-                moved_at = Instant::now();
             }
         }
         // A revision that has gone backwards is that of an etcd which has lost data.
@@ -238,7 +385,20 @@ impl Watcher {
     }
 }
 
+fn puts_under_a_prefix() -> WatchOptions {
+    (WatchOptions::new().with_prefix()).with_filters([WatchFilterType::NoDelete])
+}
+
+fn id_of(shard: Shard) -> i64 {
+    FIRST_SHARD_ID + i64::from(shard.0)
+}
+
 impl Subscription {
+    /// Whether the watch takes in its store. If not, it ends once the watch does.
+    pub fn is_fed(&self) -> bool {
+        self.watcher.coverage.lock().includes(Shard::of(self.store)) && !self.batches.is_closed()
+    }
+
     /// The records that follow `after`, unless it can no longer be relied on for them. Dropping the call
     /// loses nothing.
     pub async fn next(&mut self, after: Position) -> Option<Batch> {

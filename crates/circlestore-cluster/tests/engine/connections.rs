@@ -50,7 +50,7 @@ async fn twenty_busy_relays_keep_to_their_share_of_connections() {
     while !counting.is_finished() {
         let stores = [(); 24].map(|()| StoreId(rand::random()));
         join_all(stores.map(|it| engine.append(it, Log::default().write(10)))).await;
-        let openings = hubs().flat_map(|hub| stores.map(|it| hub.local_sequencer(it)));
+        let openings = hubs().flat_map(|hub| stores.iter().map(|it| hub.local_sequencer(*it)));
         timeout(PATIENCE, join_all(openings)).await.unwrap();
     }
     let printed = counting.await.unwrap();

@@ -5,6 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use circlestore::{Itinerary, KnownRelays};
 use circlestore_protocol::{
     FlowReceiver, Identity, OfferTerms, StoreId,
     codec::{decode, encode},
@@ -12,6 +13,7 @@ use circlestore_protocol::{
 };
 use futures_util::{SinkExt, StreamExt};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -98,8 +100,15 @@ impl Dialer {
         })
     }
 
-    pub fn relays(&self) -> usize {
-        self.urls.len()
+    /// The way round the relays of a device that has not been to any.
+    pub fn itinerary(&self, store: StoreId) -> Itinerary {
+        let mut own = Vec::from_iter(
+            self.urls
+                .iter()
+                .map(|it| it.as_str().trim_end_matches('/').to_owned()),
+        );
+        own.shuffle(&mut rand::rng());
+        Itinerary::new(store, own, KnownRelays::default(), unix_ms())
     }
 
     /// Fails unless every relay completes a handshake. A device that cannot connect only tries
@@ -125,17 +134,47 @@ impl Dialer {
 
     /// Connects to the relay with this number, counting round, and returns its challenge too.
     pub async fn dial(&self, relay: usize, link: Option<LinkClass>) -> Result<(Socket, Challenge)> {
-        self.dial_over(relay, link, Counts::default()).await
+        let url = &self.urls[relay % self.urls.len()];
+        let mut socket = self.open(url, link, Counts::default()).await?;
+        let challenge = Challenge::of(url.as_str(), socket.receive().await?)?;
+        Ok((socket, challenge))
     }
 
-    /// The same, and counts the connection's bytes.
-    pub async fn dial_over(
+    /// Connects to the relay whose turn it is, or to the one that it directs to. It counts the connections' bytes.
+    pub async fn follow(
         &self,
-        relay: usize,
-        link: Option<LinkClass>,
-        counts: Counts,
+        itinerary: &mut Itinerary,
+        (link, counts): (Option<LinkClass>, Counts),
+        patience: std::time::Duration,
     ) -> Result<(Socket, Challenge)> {
-        let url = &self.urls[relay % self.urls.len()];
+        loop {
+            let attempt = async {
+                let mut socket = self
+                    .open(&itinerary.url().parse()?, link, counts.clone())
+                    .await?;
+                loop {
+                    match socket.receive().await? {
+                        ToDevice::Directions(directions) => {
+                            let is_sent_away = directions.is_sent_away;
+                            itinerary.follow(directions, unix_ms());
+                            if is_sent_away {
+                                return anyhow::Ok(None);
+                            }
+                        }
+                        first => {
+                            return Ok(Some((socket, Challenge::of(itinerary.relay(), first)?)));
+                        }
+                    }
+                }
+            };
+            let attempt = tokio::time::timeout(patience, attempt).await;
+            if let Some(connected) = attempt.context("the relay is silent")?? {
+                return Ok(connected);
+            }
+        }
+    }
+
+    async fn open(&self, url: &Url, link: Option<LinkClass>, counts: Counts) -> Result<Socket> {
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
         let tcp =
             TcpStream::connect((host, url.port_or_known_default().unwrap_or_default())).await?;
@@ -165,24 +204,18 @@ impl Dialer {
             .uri(url.as_str())?
             .connect_on(stream)
             .await?;
-        let mut socket = Socket {
+        Ok(Socket {
             stream,
             flow: FlowReceiver::default(),
             is_acknowledging: false,
             heard_at,
-        };
-        let ToDevice::Challenge { version, nonce, .. } = socket.receive().await? else {
-            bail!("no challenge")
-        };
-        ensure!(version >= VERSION, "the relay speaks version {version}");
-        Ok((
-            socket,
-            Challenge {
-                relay: url.to_string(),
-                nonce,
-            },
-        ))
+        })
     }
+}
+
+pub fn unix_ms() -> u64 {
+    let elapsed = std::time::UNIX_EPOCH.elapsed();
+    elapsed.map_or(0, |it| it.as_millis() as u64)
 }
 
 /// What a greeting is signed for.
@@ -190,6 +223,17 @@ impl Dialer {
 pub struct Challenge {
     relay: String,
     nonce: [u8; 16],
+}
+
+impl Challenge {
+    fn of(relay: &str, first: ToDevice) -> Result<Self> {
+        let ToDevice::Challenge { version, nonce, .. } = first else {
+            bail!("no challenge")
+        };
+        ensure!(version >= VERSION, "the relay speaks version {version}");
+        let relay = relay.into();
+        Ok(Self { relay, nonce })
+    }
 }
 
 /// The answer to a challenge. Without terms, every entry after the cursors is sent.

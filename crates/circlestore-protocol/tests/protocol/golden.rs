@@ -585,7 +585,14 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
         + &line(ToDevice::KeepKeys(vec![STORE]))
         + &line(ToDevice::ChangesDue(vec![
             circlestore_protocol::message::DueChange::Settle(Position(300)),
-        ]));
+        ]))
+        + &line(ToDevice::Directions(
+            circlestore_protocol::message::Directions {
+                is_sent_away: true,
+                homes: vec!["wss://a".into()],
+                others: Vec::new(),
+            },
+        ));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

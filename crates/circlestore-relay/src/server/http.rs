@@ -4,7 +4,7 @@ use std::{convert::Infallible, io, sync::OnceLock};
 
 use aws_lc_rs::digest::{SHA1_FOR_LEGACY_USE_ONLY, digest};
 use bytes::Bytes;
-use circlestore_protocol::{ChunkGrant, ChunkPath};
+use circlestore_protocol::{ChunkGrant, ChunkPath, message::Inquiry};
 use data_encoding::BASE64;
 use http_body_util::Full;
 use hyper::{
@@ -34,18 +34,24 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 type HttpRequest = hyper::Request<Incoming>;
 type Response = hyper::Response<Full<Bytes>>;
 
-/// Answers requests. If one makes the connection a WebSocket, returns it with the name in that
-/// request and the place that `admit` gave it.
+/// What the request says that has made a connection a WebSocket.
+pub(super) struct Upgrade {
+    pub name: RequestedName,
+    pub inquiry: Option<Inquiry>,
+}
+
+/// Answers requests. If one makes the connection a WebSocket, returns it with that request and the
+/// place that `admit` gave it.
 pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     stream: S,
     hub: &Hub,
     names: &OwnNames,
     admit: impl Fn() -> Option<Place> + Sync,
-) -> io::Result<Option<(S, RequestedName, Place)>> {
+) -> io::Result<Option<(S, Upgrade, Place)>> {
     let upgraded = OnceLock::new();
-    let begin_session = |name| {
+    let begin_session = |upgrade| {
         let place = admit()?;
-        upgraded.set((name, place)).ok()
+        upgraded.set((upgrade, place)).ok()
     };
     let service = service_fn(|request| {
         let response = route(request, hub, names, &begin_session);
@@ -65,7 +71,7 @@ pub(super) async fn answer<S: AsyncRead + AsyncWrite + Unpin + Send + 'static>(
     let is_in_turn = ended.read_buf.is_empty();
     let mut stream = ended.io.into_inner();
     match upgraded.into_inner().filter(|_| is_in_turn) {
-        Some((name, place)) => Ok(Some((stream, name, place))),
+        Some((upgrade, place)) => Ok(Some((stream, upgrade, place))),
         None => stream.shutdown().await.map(|()| None),
     }
 }
@@ -74,7 +80,7 @@ async fn route(
     request: HttpRequest,
     hub: &Hub,
     names: &OwnNames,
-    begin_session: impl Fn(RequestedName) -> Option<()>,
+    begin_session: impl Fn(Upgrade) -> Option<()>,
 ) -> Response {
     if let Some(path) = ChunkPath::parse(request.uri().path()) {
         let mut response = Box::pin(chunk(&request, &path, hub)).await;
@@ -97,7 +103,8 @@ async fn route(
             let why = "this relay serves only its own machine, until it is started with --name\n";
             return last_answer(StatusCode::MISDIRECTED_REQUEST, TEXT, why);
         }
-        if begin_session(name).is_some() {
+        let inquiry = request.uri().query().and_then(Inquiry::in_query);
+        if begin_session(Upgrade { name, inquiry }).is_some() {
             return response;
         }
         hub.context().metrics().turned_away.inc();

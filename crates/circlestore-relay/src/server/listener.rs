@@ -8,7 +8,9 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{SinkExt, StreamExt, stream};
+use bytes::Bytes;
+use circlestore_protocol::{codec::encode, message::ToDevice};
+use futures_util::{Sink, SinkExt, StreamExt, future::Abortable, stream};
 use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::{
@@ -29,6 +31,7 @@ use super::{
     places::{Occupant, Places},
     socket::Socket,
     tokio_host::TokioHost,
+    visitors::Visitors,
 };
 use crate::{
     Host, Hub,
@@ -72,6 +75,7 @@ pub(super) struct Listener {
     large: LargeMessages,
     connections: Places,
     sessions: Places,
+    pub visitors: Arc<Visitors>,
     pub serving: TaskTracker,
     pub closing: CancellationToken,
 }
@@ -86,7 +90,9 @@ impl Listener {
             let connections = capacity.sessions;
             tracing::info!(connections, "files or memory allow only so many");
         }
+        let moved = hub.context().metrics().moved.clone();
         Arc::new(Self {
+            visitors: Visitors::new(capacity.sessions, host.sessions.clone(), moved).into(),
             hub,
             host,
             tls,
@@ -175,23 +181,48 @@ impl Listener {
         let answering = http::answer(stream, &self.hub, names, admit);
         if let Some((stream, request, _place)) = Box::pin(answering).await? {
             let caller = &occupant.caller;
-            let is_own_url = |url: &str| names.include(url, &request, peer);
+            let is_own_url = |url: &str| names.include(url, &request.name, peer);
             let _serving = self.serving.token();
             let socket = Arc::new(Mutex::new(Socket::new(
                 stream,
                 self.large.clone(),
                 Arc::clone(caller),
             )));
-            let incoming = stream::poll_fn(|cx| socket.lock().poll_next_unpin(cx));
-            let strangers_message = self
-                .hub
-                .serve_noting(caller, is_own_url, incoming, socket.clone())
-                .await;
+            let (context, mut inquiry) = (self.hub.context(), None);
+            let (mut strangers_message, mut is_sent_away) = (None, false);
+            if let Some(asked) = request.inquiry
+                && let Some(directions) = context
+                    .router()
+                    .directions(asked, &|it| request.name.is_that_of(it))
+            {
+                (inquiry, is_sent_away) = (Some(asked), directions.is_sent_away);
+                context.metrics().redirected.inc_by(is_sent_away.into());
+                queue(&socket, ToDevice::Directions(directions).into()).await;
+            }
+            if !is_sent_away {
+                let incoming = stream::poll_fn(|cx| socket.lock().poll_next_unpin(cx));
+                let (presence, ending) = self.visitors.enter(caller.clone(), inquiry);
+                let session = self
+                    .hub
+                    .serve_noting(caller, is_own_url, incoming, socket.clone());
+                strangers_message = Abortable::new(session, ending).await.ok();
+                if let Some(farewell) = presence.take_farewell() {
+                    queue(&socket, farewell).await;
+                }
+            }
             let _ = timeout(LINGER, poll_fn(|cx| socket.lock().poll_close_unpin(cx))).await;
             drop(socket);
             drop(strangers_message);
         }
         Ok(())
+    }
+}
+
+/// The message goes out with the session's first, or as the socket is closed.
+async fn queue(socket: &Mutex<impl Sink<Bytes> + Unpin>, message: Box<ToDevice>) {
+    let room = poll_fn(|cx| socket.lock().poll_ready_unpin(cx).map(|it| it.is_ok()));
+    if timeout(LINGER, room).await == Ok(true) {
+        let _ = socket.lock().start_send_unpin(encode(&message).into());
     }
 }
 

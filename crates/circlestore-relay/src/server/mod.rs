@@ -16,6 +16,7 @@ mod restricting;
 mod socket;
 mod stopping;
 mod tokio_host;
+mod visitors;
 
 use std::{
     io,
@@ -29,6 +30,7 @@ pub use self::{
     config::{AllowCreate, Config},
     names::{BadRelayName, RelayName},
     renewable::Renewable,
+    visitors::{Visit, Visitors},
 };
 use self::{
     listener::Listener,
@@ -86,6 +88,7 @@ impl StartError {
 /// way.
 pub struct Relay {
     hub: Arc<Hub>,
+    visitors: Arc<Visitors>,
     host: Arc<TokioHost>,
     address: SocketAddr,
     is_tls: bool,
@@ -200,10 +203,12 @@ impl Relay {
         let is_tls = tls.current().acceptor.is_some();
         let listener = Listener::new(hub.clone(), host.clone(), tls);
         let (serving, closing) = (listener.serving.clone(), listener.closing.clone());
+        let visitors = listener.visitors.clone();
         host.run_among_sessions(listener.accept(port));
         tracing::info!(%address, tls = is_tls, "listening");
         Ok(Self {
             hub,
+            visitors,
             host,
             address,
             is_tls,
@@ -232,6 +237,11 @@ impl Relay {
     /// Its core.
     pub fn hub(&self) -> &Arc<Hub> {
         &self.hub
+    }
+
+    /// Its connections.
+    pub fn visitors(&self) -> &Arc<Visitors> {
+        &self.visitors
     }
 
     /// Ends if the relay can serve no more, because another has taken its mirror, or that is the wrong one.

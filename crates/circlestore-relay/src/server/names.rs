@@ -95,6 +95,12 @@ impl RequestedName {
     pub fn of(host: Option<&[u8]>) -> Self {
         Self(host.and_then(|host| std::str::from_utf8(host).ok()?.trim().parse().ok()))
     }
+
+    /// Whether it is the very host and port of a URL.
+    pub fn is_that_of(&self, url: &str) -> bool {
+        let both = self.0.as_ref().zip(Url::parse(url).ok());
+        both.is_some_and(|(name, url)| name.covers(&url) && name.port.or(url.port()) == name.port)
+    }
 }
 
 /// What a relay knows of its own names.

@@ -19,7 +19,11 @@ pub(super) async fn read_files_back(hub: Arc<Hub>) {
         host.sleep(round).await;
         // The last bit of a file's publisher is always the same.
         let is_due = |file: DeviceId| (u64::from_be_bytes(file.0) >> 1) % shares == turn % shares;
-        for store in context.engine().stores().await.unwrap_or_default() {
+        let stores = context.engine().stores().await.unwrap_or_default();
+        for store in stores
+            .into_iter()
+            .filter(|it| context.router().is_home_of(*it))
+        {
             if let Err(error) = read_back(&hub, store, is_due).await {
                 tracing::debug!(%store, %error, "some files were not read back");
             }

@@ -57,6 +57,14 @@ async fn visit_all(stores: &OpenStores, seen: &mut BTreeMap<StoreId, Seen>) {
         .into_iter()
         .take_while(|_| !stores.context().is_draining())
     {
+        // Any other relay that has the store open must still learn what its homes have trimmed.
+        if !stores.context().router().is_home_of(store) {
+            seen.remove(&store);
+            if let Some(opened) = stores.opened(store) {
+                let _ = opened.log.refresh_trim_points().await;
+            }
+            continue;
+        }
         match visit(stores, store, seen).await {
             Ok(()) | Err(Unserved::Engine(EngineError::Conflict)) => {}
             Err(error) => {

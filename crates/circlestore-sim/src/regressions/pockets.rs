@@ -49,7 +49,7 @@ fn a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as
         world.let_pass(1_000)?;
         put_away(world, NURSE)?;
         world.until(|world| world.phones[NURSE].app.syncer.heartbeat_ms().is_some())?;
-        let rotation = Rotation::new(world.phones[NURSE].device(), 1);
+        let rotation = Rotation::new(world.phones[NURSE].device(), &["wss://relay.test".into()])?;
         let patience = |world: &World| rotation.patience(&world.phones[NURSE].app.syncer);
         assert_eq!(patience(world), Duration::from_millis(127_500));
         world.insert(NURSE, &[circle.into()])?;

@@ -14,7 +14,7 @@ use super::{
     blocking::{beside_the_runtime, block_on},
     chunk_client::ChunkClient,
     folder::Doorbell,
-    link::{Dialer, RelayLink, silent},
+    link::{Dialer, RelayLink, check_url, silent},
     proxy::SyncRequests,
 };
 use crate::{
@@ -151,12 +151,11 @@ impl<'a> Driver<'a> {
     async fn new(device: &'a Device, folder: &'a Folder, once: Option<Limit>) -> Result<Self> {
         let relays = device.relays()?;
         let dialer = Dialer::new(&relays, &folder.options)?;
-        let rotation = Rotation::new(device, dialer.relays.len());
+        let rotation = Rotation::new(device, &relays)?;
         // Reading a large roster and connecting each take a good part of a short visit, so they
         // are done side by side.
-        let url = &dialer.relays[rotation.relay()];
-        let first_dial = dialer.dial(url, rotation.greeting_patience());
-        let first_dial = Some(tokio::spawn(first_dial));
+        let first_dial = dialer.dial_next(&rotation, &folder.options);
+        let first_dial = first_dial.ok().map(tokio::spawn);
         let (reading, requests) = (device.clone(), SyncRequests::new(device));
         let mut syncer = beside_the_runtime(move || Syncer::new(&reading)).await?;
         if let Some(interval) = folder.options.catch_up_every {
@@ -206,7 +205,7 @@ impl<'a> Driver<'a> {
             let outcome = match self.connection().await {
                 Ok(SyncStatus::Reconnect) => self.rotation.start_over(),
                 Ok(_) => break,
-                Err(error) => Err(error),
+                Err(error) => Err(self.rotation.weigh(error)),
             };
             self.syncer.disconnected();
             if let Err(error) = outcome {
@@ -288,7 +287,7 @@ impl<'a> Driver<'a> {
             return Ok(false);
         }
         self.dialer = Dialer::new(&relays, &self.folder.options)?;
-        self.rotation = Rotation::new(self.device, self.dialer.relays.len());
+        self.rotation = Rotation::new(self.device, &relays)?;
         self.relays = relays;
         self.first_dial = None;
         Ok(true)
@@ -296,10 +295,7 @@ impl<'a> Driver<'a> {
 
     async fn connection(&mut self) -> Result<SyncStatus> {
         self.take_new_relays()?;
-        let (url, greeting) = (
-            self.dialer.relays[self.rotation.relay()].clone(),
-            self.rotation.greeting_patience(),
-        );
+        let url = check_url(self.rotation.relay(), &self.folder.options)?;
         // A full disk may be what has ended the last one, before it could purge anything.
         self.folder.release_spare_room_if_needed();
         self.syncer.connected(url.as_str())?;
@@ -308,7 +304,11 @@ impl<'a> Driver<'a> {
         }
         let mut link = match self.first_dial.take() {
             Some(dialling) => dialling.await.expect("dialling does not panic")?,
-            None => self.dialer.dial(&url, greeting).await?,
+            None => {
+                self.dialer
+                    .dial_next(&self.rotation, &self.folder.options)?
+                    .await?
+            }
         };
         self.rotation.set_round_trip(link.round_trip());
         let mut chunks = ChunkClient::default();
@@ -337,7 +337,12 @@ impl<'a> Driver<'a> {
                 // do that to the link, since each was asked for and takes a round trip.
                 answers = chunks.answers() => self.syncer.fetched(self.now_ms(), answers)?,
                 messages = link.exchange() => {
-                    self.syncer.handle(self.now_ms(), messages?)?;
+                    let mut messages = messages?;
+                    let is_sent_away = self.rotation.take_directions(&mut messages)?;
+                    self.syncer.handle(self.now_ms(), messages)?;
+                    if is_sent_away {
+                        return Ok(SyncStatus::Reconnect);
+                    }
                     listening_since = Instant::now();
                     // A long catch-up never has to wait, and would otherwise not notice a stop or a
                     // deadline.

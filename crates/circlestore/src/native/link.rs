@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, VecDeque},
     future::poll_fn,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering},
     },
     task::{Context, Poll, ready},
@@ -54,7 +54,7 @@ pub(super) struct Dialer {
 /// What each connection is opened with.
 struct Dialling {
     tcp: Connector,
-    tls: Option<TlsConnector>,
+    tls: OnceLock<TlsConnector>,
     waits: Mutex<HashMap<Url, RetryAfter>>,
 }
 
@@ -94,7 +94,9 @@ impl Dialer {
         let needs_tls = relays.iter().any(|url| url.scheme() == "wss");
         let warm_up = needs_tls.then(WarmUp::start);
         let tls = needs_tls.then(|| tls_config(options)).transpose()?;
-        let tls = tls.map(|config| Arc::new(config).into());
+        let tls = tls.map_or_else(OnceLock::new, |config| {
+            TlsConnector::from(Arc::new(config)).into()
+        });
         Ok(Self {
             relays,
             dialling: Arc::new(Dialling {
@@ -113,12 +115,31 @@ impl Dialer {
         patience: Duration,
     ) -> impl Future<Output = Result<RelayLink>> + use<> {
         let (url, dialling) = (url.clone(), self.dialling.clone());
-        async move { dialling.connect(&url, patience).await }
+        async move { dialling.connect(&url, url.as_str(), patience).await }
+    }
+
+    /// Dials the relay whose turn it is, and asks it for directions.
+    pub fn dial_next(
+        &self,
+        rotation: &Rotation,
+        options: &Options,
+    ) -> Result<impl Future<Output = Result<RelayLink>> + use<>> {
+        let (url, asking) = (
+            check_url(rotation.relay(), options)?,
+            check_url(&rotation.url(), options)?,
+        );
+        // A device whose own relays are all on its machine may be sent to one that is not.
+        if url.scheme() == "wss" && self.dialling.tls.get().is_none() {
+            let _ = self.dialling.tls.set(Arc::new(tls_config(options)?).into());
+        }
+        let (dialling, patience) = (self.dialling.clone(), rotation.greeting_patience());
+        Ok(async move { dialling.connect(&url, asking.as_str(), patience).await })
     }
 }
 
 impl Dialling {
-    async fn connect(&self, url: &Url, patience: Duration) -> Result<RelayLink> {
+    /// The request is for `asking`, which is `url` with perhaps a longer query.
+    async fn connect(&self, url: &Url, asking: &str, patience: Duration) -> Result<RelayLink> {
         let unreachable =
             |error: &dyn std::fmt::Display| Error::RelayUnreachable(format!("{url}: {error}"));
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
@@ -134,7 +155,7 @@ impl Dialling {
                 .map_err(|_| Error::BadRelayUrl(url.to_string()))
         };
         let request =
-            ClientRequestBuilder::new(parse(url.as_str())?).with_header("User-Agent", USER_AGENT);
+            ClientRequestBuilder::new(parse(asking)?).with_header("User-Agent", USER_AGENT);
         let connecting = self
             .tcp
             .clone()
@@ -155,7 +176,7 @@ impl Dialling {
             heard_at: &heard_at,
             round_trip: began.elapsed(),
         };
-        let stream: Box<dyn Transport> = match self.tls.as_ref().filter(|_| url.scheme() == "wss") {
+        let stream: Box<dyn Transport> = match self.tls.get().filter(|_| url.scheme() == "wss") {
             Some(tls) => {
                 let name = ServerName::try_from(host.to_owned())
                     .map_err(|_| Error::BadRelayUrl(url.to_string()))?;
@@ -291,7 +312,7 @@ fn explain_tls(error: &std::io::Error) -> String {
     }
 }
 
-fn check_url(text: &str, options: &Options) -> Result<Url> {
+pub(super) fn check_url(text: &str, options: &Options) -> Result<Url> {
     let url = Url::parse(text).map_err(|_| Error::BadRelayUrl(text.to_owned()))?;
     let is_local = match url.host() {
         Some(Host::Domain(name)) => name == "localhost",

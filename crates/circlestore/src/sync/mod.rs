@@ -62,7 +62,11 @@ mod writes;
 pub use self::{
     audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject},
     connection::chunk_cache::ChunkFetch,
-    driver::{rotation::Rotation, rounds::SyncRounds},
+    driver::{
+        itinerary::{Itinerary, KnownRelays},
+        rotation::Rotation,
+        rounds::SyncRounds,
+    },
     status::SyncStatus,
     syncer::Syncer,
 };

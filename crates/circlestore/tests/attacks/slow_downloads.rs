@@ -17,7 +17,10 @@ fn the_wait_for_a_download_grows_with_each_connection_that_it_has_outlasted() {
     let (tablet, file) = (stage.link(&ada), ada.put_file(&b"photo"[..]).unwrap());
     stage.sync(&[&ada, &tablet]);
     let _fetch = tablet.fetch_file(&file, ..).unwrap();
-    let (mut syncer, mut rotation) = (Syncer::new(&tablet).unwrap(), Rotation::new(&tablet, 1));
+    let (mut syncer, mut rotation) = (
+        Syncer::new(&tablet).unwrap(),
+        Rotation::new(&tablet, &["wss://relay.test".into()]).unwrap(),
+    );
     let first_wait = rotation.greeting_patience();
     for _ in 0..3 {
         let connection = stage.relay.connect();

@@ -90,7 +90,8 @@ export class Socket {
   }
 
   #end(error: ErrorName, url: string): void {
-    this.#ending = { error, url };
+    // The app named the relay without the request for directions.
+    this.#ending = { error, url: url.replace(/\/?[?&]wire=\d+&store=.*$/, "") };
     this.#onNews();
   }
 }

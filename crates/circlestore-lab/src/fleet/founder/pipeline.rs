@@ -2,6 +2,8 @@
 
 use std::{cell::Cell, time::Duration};
 
+use circlestore::Itinerary;
+
 use anyhow::{Context, Result, bail};
 use circlestore_protocol::{
     Identity, Position, StoreId, Submission,
@@ -10,7 +12,7 @@ use circlestore_protocol::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::fleet::socket::{Challenge, Dialer, Socket, hello};
+use crate::fleet::socket::{Challenge, Dialer, Socket, hello, unix_ms};
 
 const WINDOW: usize = IN_FLIGHT_ENTRIES / 2;
 const TRIES: usize = 40;
@@ -28,6 +30,8 @@ pub struct Pipeline<'a> {
     latest: Cell<Mark>,
     /// Whether a relay has said that the store is stopped, or that its log lacks what was read.
     was_parted: Cell<bool>,
+    /// That of the last connection which worked, so that the next goes straight to the store's home.
+    itinerary: Cell<Option<Itinerary>>,
 }
 
 impl<'a> Pipeline<'a> {
@@ -37,6 +41,7 @@ impl<'a> Pipeline<'a> {
             store,
             latest: Cell::default(),
             was_parted: Cell::default(),
+            itinerary: Cell::default(),
         }
     }
 
@@ -138,19 +143,25 @@ impl<'a> Pipeline<'a> {
         &self,
         mut work: impl AsyncFnMut(Socket, Challenge) -> Result<T>,
     ) -> Result<T> {
-        let first = rand::random_range(0..self.dialer.relays());
+        let mut itinerary =
+            (self.itinerary.take()).unwrap_or_else(|| self.dialer.itinerary(self.store));
         let mut tries = 0;
         loop {
             let patience = SILENCE.min(FIRST_DIAL * (tries as u32 + 1));
-            let dialed = timeout(patience, self.dialer.dial(first + tries, None)).await;
-            let result = match dialed.context("the relay is silent").flatten() {
+            let dialed = self
+                .dialer
+                .follow(&mut itinerary, Default::default(), patience);
+            let result = match dialed.await {
                 Ok((socket, nonce)) => work(socket, nonce).await,
                 Err(error) => Err(error),
             };
             tries += 1;
             if result.is_ok() || tries == TRIES {
+                itinerary.note_success(unix_ms());
+                self.itinerary.set(Some(itinerary));
                 return result;
             }
+            itinerary.move_on(unix_ms());
             sleep(PAUSE).await;
         }
     }
@@ -162,6 +173,7 @@ impl<'a> Pipeline<'a> {
         match &message {
             ToDevice::Welcome { head, .. } => self.heard_of(*head),
             ToDevice::Block(block) => self.heard_of(block.through),
+            ToDevice::Directions(_) => bail!("the relay has sent the device away"),
             ToDevice::Parted => {
                 self.was_parted.set(true);
                 bail!("the store is stopped, or its log has lost its end");

@@ -24,6 +24,7 @@ pub enum Heard {
     Again,
     Bye,
     Revoked,
+    SentAway(Box<circlestore_protocol::message::Directions>),
 }
 
 impl Light {
@@ -105,6 +106,7 @@ impl Light {
             | ToDevice::ChangesDue(_)
             | ToDevice::SnapshotsDue(_) => {}
             ToDevice::Behind => return Ok(Heard::Again),
+            ToDevice::Directions(it) => return Ok(Heard::SentAway(it.into())),
             ToDevice::Bye(CloseReason::Unavailable | CloseReason::Stopping) => {
                 return Ok(Heard::Bye);
             }

@@ -4,13 +4,12 @@
 use std::{pin::pin, sync::atomic::Ordering, time::Duration};
 
 use anyhow::{Result, bail};
-use circlestore::{Rotation, Syncer};
+use circlestore::{Itinerary, Rotation, Syncer};
 use circlestore_protocol::{
     OfferTerms,
     codec::decode,
-    message::{ToDevice, ToRelay},
+    message::{Directions, ToDevice, ToRelay},
 };
-use rand::seq::SliceRandom;
 use tokio::{
     sync::mpsc::UnboundedReceiver,
     time::{Instant, sleep, sleep_until, timeout, timeout_at},
@@ -20,7 +19,7 @@ use super::{Light, Waking, blocks::is_block, inbox::Heard};
 use crate::{
     fleet::{
         schedule::Order,
-        socket::{Socket, hello},
+        socket::{Socket, hello, unix_ms},
         world::Timed,
     },
     history,
@@ -49,13 +48,15 @@ enum Break {
     Failed,
     Closed { silently: bool },
     Opened,
+    SentAway(Box<Directions>),
     Revoked,
     RunOver,
 }
 
 impl Light {
     pub async fn live(mut self, mut orders: Orders) -> history::Device {
-        let (mut order, mut failures) = (self.order_of_relays(), 0);
+        let mut itinerary = Box::new(self.shared.world.dialer.itinerary(self.shared.store));
+        let mut failures = 0;
         let mut next = if self.record.is_closed() {
             Break::Closed { silently: false }
         } else {
@@ -64,20 +65,24 @@ impl Light {
         let devices = self.shared.world.population.devices();
         sleep(BETWEEN_FIRST_CONNECTIONS * rand::random_range(0..devices)).await;
         loop {
-            let rounds = (failures / order.len() as u32).min(7);
+            let rounds = itinerary.rounds().min(7);
             next = match next {
                 Break::Opened => {
-                    Box::pin(self.connection(order[0], rounds, &mut orders, &mut failures)).await
+                    Box::pin(self.connection(&mut itinerary, &mut orders, &mut failures)).await
+                }
+                Break::SentAway(directions) => {
+                    itinerary.follow(*directions, unix_ms());
+                    Break::Opened
                 }
                 Break::Failed if self.is_idle_in_pocket() => {
-                    order.rotate_left(1);
+                    itinerary.move_on(unix_ms());
                     let longest = POCKET_PAUSES[1].min(POCKET_PAUSES[0] * (1 << failures.min(16)));
                     failures += 1;
                     self.stay_offline(longest.mul_f64(rand::random_range(0.5..1.0)), &mut orders)
                         .await
                 }
                 Break::Failed => {
-                    order.rotate_left(1);
+                    itinerary.move_on(unix_ms());
                     failures += 1;
                     let pause = Duration::from_millis(rand::random_range(
                         0..LONGEST_BACK_OFF_MS.min(50 << rounds),
@@ -96,12 +101,6 @@ impl Light {
                 Break::RunOver => return self.into_record(),
             };
         }
-    }
-
-    fn order_of_relays(&self) -> Vec<usize> {
-        let mut order: Vec<_> = (0..self.shared.world.dialer.relays()).collect();
-        order.shuffle(&mut rand::rng());
-        order
     }
 
     async fn stay_revoked(mut self, mut orders: Orders) -> history::Device {
@@ -203,6 +202,7 @@ impl Light {
                         patience = Rotation::patience_at_rest(heartbeat);
                     }
                     ToDevice::AccessEnded => break,
+                    ToDevice::Directions(it) => return Ok(Some(Break::SentAway(it.into()))),
                     // This was on its way when the session ended.
                     _ => {}
                 },
@@ -237,22 +237,18 @@ impl Light {
 
     async fn connection(
         &mut self,
-        relay: usize,
-        rounds: u32,
+        itinerary: &mut Itinerary,
         orders: &mut Orders,
         failures: &mut u32,
     ) -> Break {
-        let (world, greeting) = (self.shared.world.clone(), GREETING * (1 << rounds.min(4)));
-        let dial = Box::pin(timeout(
-            greeting,
-            world.dialer.dial_over(
-                relay,
-                world.link(self.record.number),
-                self.gauge.bytes.clone(),
-            ),
-        ));
+        let (world, greeting) = (
+            self.shared.world.clone(),
+            GREETING * (1 << itinerary.rounds().min(4)),
+        );
+        let link = (world.link(self.record.number), self.gauge.bytes.clone());
+        let dial = Box::pin(world.dialer.follow(itinerary, link, greeting));
         let (mut socket, nonce) = match self.meanwhile(dial, orders).await {
-            Ok(Ok(Ok(dialed))) => dialed,
+            Ok(Ok(dialed)) => dialed,
             Ok(_) => {
                 self.record.attempts_failed.push(self.now());
                 return Break::Failed;
@@ -282,6 +278,7 @@ impl Light {
             let next = self.converse(&mut socket, is_again, greeting, orders).await;
             if self.end_session() {
                 *failures = 0;
+                itinerary.note_success(unix_ms());
             }
             match next {
                 Ok(Some(next)) => break next,
@@ -382,7 +379,10 @@ impl Light {
                     }
                     heard_at = Instant::now();
                     if awaits_again {
-                        awaits_again = decode(&bytes).ok() != Some(ToDevice::Again);
+                        match decode(&bytes) {
+                            Ok(ToDevice::Directions(it)) => return Ok(Some(Break::SentAway(it.into()))),
+                            message => awaits_again = message.ok() != Some(ToDevice::Again),
+                        }
                         continue;
                     }
                     match self.hear(&bytes, clock.at(heard_at.into())) {
@@ -391,6 +391,7 @@ impl Light {
                             heartbeat = Some(Duration::from_millis(heartbeat_ms.into()));
                         }
                         Ok(Heard::Again) => return Ok(None),
+                        Ok(Heard::SentAway(directions)) => return Ok(Some(Break::SentAway(directions))),
                         Ok(Heard::Bye) => bail!("the relay sent the device away"),
                         Ok(Heard::Revoked) => return Ok(Some(Break::Revoked)),
                         Err(error) => return Err(self.complain(error)),

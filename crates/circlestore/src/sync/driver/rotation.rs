@@ -3,8 +3,12 @@
 
 use std::time::Duration;
 
+use circlestore_protocol::message::ToDevice;
+
+use super::itinerary::{Itinerary, KnownRelays};
 use crate::{
     Device, Error, Result,
+    storage::{Durability, Sql},
     sync::{connection::pocket, status::SyncStatus, syncer::Syncer},
 };
 
@@ -26,15 +30,19 @@ const LONGEST_PAUSE_MS: u64 = 5_000;
 /// An enrolment takes four connections. Far more in a row means a relay that is leading the device
 /// on.
 const RECONNECTS_AT_ONCE: u32 = 16;
+/// The record that holds the [`KnownRelays`].
+const KNOWN_RELAYS: &str = "known relays";
 
 /// A device's way round its relays.
 #[derive(Debug)]
 pub struct Rotation {
     device: Device,
-    /// The first is the one whose turn it is.
-    order: Vec<usize>,
-    /// Connections in a row that came to nothing.
-    failures: usize,
+    itinerary: Itinerary,
+    /// What the database has of that.
+    stored: Option<KnownRelays>,
+    /// Whether the relay whose turn it is has given directions, and whether it has served the device.
+    has_directed: bool,
+    has_worked: bool,
     reconnects: u32,
     /// As the latest connection measured it.
     round_trip: Option<Duration>,
@@ -50,26 +58,101 @@ impl Rotation {
     /// One for TCP, one for TLS and one for the WebSocket.
     pub const ROUND_TRIPS_TO_OPEN: u32 = 3;
 
-    /// Takes this many relays in an order of its own, so that devices spread over them, and those
+    /// Takes these relays in an order of its own, so that devices spread over them, and those
     /// of one that fails spread over all the others.
-    pub fn new(device: &Device, relays: usize) -> Self {
-        let mut order: Vec<_> = (0..relays.max(1)).collect();
-        for place in 0..order.len() {
-            let drawn = place + device.random().below((order.len() - place) as u64) as usize;
-            order.swap(place, drawn);
+    pub fn new(device: &Device, relays: &[String]) -> Result<Self> {
+        if relays.is_empty() {
+            return Err(Error::BadRelayUrl(String::new()));
         }
-        Self {
+        let mut own = relays.to_vec();
+        for place in 0..own.len() {
+            let drawn = place + device.random().below((own.len() - place) as u64) as usize;
+            own.swap(place, drawn);
+        }
+        // It is only a hint, so one that cannot be read is no failure.
+        let stored: Option<KnownRelays> = device.lock().get(KNOWN_RELAYS).unwrap_or_default();
+        let known = stored.clone().unwrap_or_default();
+        Ok(Self {
             device: device.clone(),
-            order,
-            failures: 0,
+            itinerary: Itinerary::new(device.store(), own, known, device.lock().unix_ms()),
+            stored,
+            has_directed: false,
+            has_worked: false,
             reconnects: 0,
             round_trip: None,
+        })
+    }
+
+    /// The relay whose turn it is, for [`Syncer::connected`].
+    pub fn relay(&self) -> &str {
+        self.itinerary.relay()
+    }
+
+    /// The URL to dial for it.
+    pub fn url(&self) -> String {
+        self.itinerary.url()
+    }
+
+    /// Takes a relay's directions out of its messages, before the syncer gets the rest. Returns whether the device has
+    /// been sent away. The driver then [starts over](Self::start_over), with the relay whose turn it has become.
+    pub fn take_directions(&mut self, messages: &mut Vec<ToDevice>) -> Result<bool> {
+        let is_directions = |it: &ToDevice| matches!(it, ToDevice::Directions(_));
+        while let Some(index) = messages.iter().position(is_directions) {
+            let ToDevice::Directions(directions) = messages.remove(index) else {
+                break;
+            };
+            let is_sent_away = directions.is_sent_away;
+            self.itinerary
+                .follow(directions, self.device.lock().unix_ms());
+            self.has_directed = !is_sent_away;
+            if is_sent_away {
+                messages.truncate(index);
+                self.has_worked = false;
+                self.store_known_relays();
+                return Ok(true);
+            }
+        }
+        // Another relay may have come to that address, which knows nothing of the cluster.
+        if !self.has_directed && !self.itinerary.is_own() && !messages.is_empty() {
+            let why = format!("{} is no longer in the cluster", self.relay());
+            return Err(Error::RelayUnreachable(why));
+        }
+        Ok(false)
+    }
+
+    /// What a connection's failure counts as. Only a relay that the app has named has the last word on the store.
+    pub fn weigh(&self, error: Error) -> Error {
+        let may_be_the_relays_fault = matches!(
+            error,
+            Error::BadRelayUrl(_)
+                | Error::BadCertificate(_)
+                | Error::InsecureRelay(_)
+                | Error::MayNotCreate
+                | Error::RelayRestored
+                | Error::RelayRolledBack
+                | Error::UnknownStore
+                | Error::UnsupportedVersion(_)
+                | Error::UpdateNeeded
+        );
+        match may_be_the_relays_fault && !self.itinerary.is_own() {
+            true => Error::RelayUnreachable(format!("{}: {error}", self.relay())),
+            false => error,
         }
     }
 
-    /// The index of the relay whose turn it is.
-    pub fn relay(&self) -> usize {
-        self.order[0]
+    fn store_known_relays(&mut self) {
+        let Some(known) = self
+            .itinerary
+            .known()
+            .filter(|it| Some(*it) != self.stored.as_ref())
+        else {
+            return;
+        };
+        let keep = |database: &mut crate::storage::Database| database.put(KNOWN_RELAYS, known);
+        if let Err(error) = self.device.lock().write(Durability::Recomputable, keep) {
+            tracing::debug!(%error, "cannot keep the relays that it has learned of");
+        }
+        self.stored = Some(known.clone());
     }
 
     /// What to add to a wait on a link with this round trip. On a fast link it is next to nothing,
@@ -134,8 +217,14 @@ impl Rotation {
     /// Forgets earlier failures once the relay has shown that it works. Call it after each poll.
     pub fn observe(&mut self, syncer: &Syncer) {
         // On a link that is too slow for the wait so far, a download is what fails, so the wait must go on growing.
-        if syncer.is_served() && syncer.is_level() && !syncer.is_downloading_files() {
-            self.failures = 0;
+        if !self.has_worked
+            && syncer.is_served()
+            && syncer.is_level()
+            && !syncer.is_downloading_files()
+        {
+            self.has_worked = true;
+            self.itinerary.note_success(self.device.lock().unix_ms());
+            self.store_known_relays();
         }
         if syncer.has_loaded() {
             self.reconnects = 0;
@@ -156,14 +245,15 @@ impl Rotation {
 
     /// Whether every other relay has failed since one last worked.
     pub fn has_tried_all(&self) -> bool {
-        self.failures + 1 >= self.order.len()
+        self.itinerary.has_tried_all()
     }
 
     /// Gives up the relay, and returns the pause before the next: short until all have failed, then
     /// longer and longer.
     pub fn move_on(&mut self) -> Duration {
-        self.order.rotate_left(1);
-        self.failures += 1;
+        self.itinerary.move_on(self.device.lock().unix_ms());
+        (self.has_directed, self.has_worked) = (false, false);
+        self.store_known_relays();
         Duration::from_millis(
             self.device
                 .random()
@@ -175,7 +265,7 @@ impl Rotation {
         Self::extra_patience_for(self.round_trip.unwrap_or_default())
     }
 
-    fn rounds(&self) -> usize {
-        (self.failures / self.order.len()).min(7)
+    fn rounds(&self) -> u32 {
+        self.itinerary.rounds().min(7)
     }
 }
