@@ -14,6 +14,7 @@ parser.add_argument("seconds", type=float, nargs="?", default=120, help="how lon
 parser.add_argument("--embedded", action="store_true", help="one embedded relay, and not the nine-process cluster")
 parser.add_argument("--pace", type=float, default=1, help="multiplies the rate of writes")
 parser.add_argument("--storm", action="store_true", help="far more migrations, churn, restores, copies and checkpoints, and a retention of 8 s")
+parser.add_argument("--redirects", action="store_true", help="the cluster has six relays, which send devices to their stores' homes")
 parser.add_argument("--restore", action="store_true", help="in the end, restore an embedded relay from an old backup, and restart the store")
 parser.add_argument("--behind", action="store_true", help="as --restore, but devices are behind, hold unsent writes or are lost with the relay")
 parser.add_argument("--trimmed", action="store_true", help="as --behind, but the log has been trimmed before the backup")

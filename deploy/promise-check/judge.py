@@ -971,6 +971,7 @@ class Judge:
             self.check(promise, it["answer"] == due, lambda: f"in {it['founder']}'s store at {it['t']:.0f} s, {it['step']}: {it['answer']}, and not {due}")
 
     def check_calls(self):
+        self.counts["devices sent to another relay"] = sum({(it["node"], it["pid"]): it["devices"] for it in self.of["redirects"]}.values())
         for it in self.of["failover"]:
             self.check(66, it["done"], lambda: f"{it['node']}'s Patroni had hung for {it['t'] - it['began']:.0f} s, and no other node was the primary: {it['status']}")
         for it in self.of["error"]:

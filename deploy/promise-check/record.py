@@ -524,7 +524,7 @@ class Run:
         self.first_circles, self.invited, self.witnessed, self.choices = [], [], 0, self.dice.choice([3, 10, 30])
         self.has_custodian, self.is_imported, self.has_indexes, self.dismisses = (self.dice.random() < 0.5 for _ in range(4))
         self.file_store: FileStore | None = None
-        self.plays_scenes = options.scenes
+        self.plays_scenes, self.redirects = options.scenes, options.redirects
 
     @functools.cache
     def liking(self, what):

@@ -2,6 +2,7 @@
 import itertools
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -9,7 +10,10 @@ import subprocess
 import threading
 import time
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
+
+from wire import Wire
 
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -257,9 +261,14 @@ class Cluster(Servers):
         self.program, self.config = run.node_program, run.root / "config"
         self.hosts = {m: f"10.9.0.{m}" for m in (1, 2, 3)}
         self.relays, self.spaces = [(host, 7400) for host in self.hosts.values()], {}
+        # These machines have only a relay, which devices learn of by being sent there.
+        self.all_hosts = self.hosts | {m: f"10.9.0.{m}" for m in (4, 5, 6) if run.redirects}
+        self.relay_addresses = [(host, 7400) for host in self.all_hosts.values()]
+        # A device follows directions to a plain connection only on loopback.
+        urls = dict(zip(self.all_hosts, Wire(self.relay_addresses).urls)) if run.redirects else {}
         for line in ["link add br0 type bridge", "addr add 10.9.0.100/24 dev br0", "link set br0 up"]:
             sh("ip", *line.split())
-        for m, host in self.hosts.items():
+        for m, host in self.all_hosts.items():
             self.spaces[m] = space = subprocess.Popen(["unshare", "--net", "sleep", "86400"])
             while os.readlink(f"/proc/{space.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
                 time.sleep(0.01)
@@ -268,11 +277,12 @@ class Cluster(Servers):
             for line in ["link set lo up", f"addr add {host}/24 dev eth0", "link set eth0 up",
                          f"neigh replace 10.9.0.99 lladdr {self.NOWHERE} dev eth0 nud permanent", "route add default via 10.9.0.99 table 100"]:
                 self.ip(m, line)
-        sh(self.program, "issue", self.config, *self.hosts.values())
+        sh(self.program, "issue", self.config, *self.all_hosts.values())
         for kind in ("etcd", "postgres", "relay"):
-            for m in self.hosts:
+            for m in self.all_hosts if kind == "relay" else self.hosts:
                 name = f"{kind}-{m}"
                 more = ["--", "--allow-create", "anyone", "--etcd-retention-ms", run.dice.choice([1000, 5000, 60000]), *flags] if kind == "relay" else []
+                more += ["--url", urls[m]] if urls and kind == "relay" else []
                 data = run.root / "data" / name
                 self.nodes[name] = Node(run, name, [*self.inside(m), self.program, "run", self.config / name, data, *more], data)
         for node in self.of("etcd", "postgres"):
@@ -291,8 +301,8 @@ class Cluster(Servers):
     def ip(self, m, line):
         sh(*self.inside(m), "ip", *line.split())
 
-    def of(self, *kinds, machines=(1, 2, 3)):
-        return [self.nodes[f"{kind}-{m}"] for kind in kinds for m in machines]
+    def of(self, *kinds, machines=None):
+        return [self.nodes[f"{kind}-{m}"] for kind in kinds for m in machines or (self.all_hosts if kind == "relay" else self.hosts)]
 
     def operator(self, command):
         return subprocess.run([self.program, command, self.config / "operator"], capture_output=True, text=True)
@@ -308,7 +318,7 @@ class Cluster(Servers):
         status = self.operator("status")
         if status.returncode:
             return (status.stdout + status.stderr)[-1500:]
-        return next((f"{it} is not ready" for it in self.relays if not is_ready(it) and not self.run.is_going()), None)
+        return next((f"{it} is not ready" for it in self.relay_addresses if not is_ready(it) and not self.run.is_going()), None)
 
     def leaders(self, kind):
         """A line of the status has a node's name, its state, its position and its leader."""
@@ -353,10 +363,19 @@ class Cluster(Servers):
     def tormentors(self):
         return [self.torment_relays, self.torment_engines]
 
+    def note_redirects(self, node: Node) -> None:
+        """Notes how many devices a relay has sent elsewhere since it started, to show that the run has reached that."""
+        with suppress(OSError):
+            text = DIRECT.open(f"http://{self.all_hosts[int(node.name[-1])]}:7400/metrics", timeout=1).read().decode()
+            counts = re.findall(r"^circlestore_(?:redirected|moved)_total (\d+)", text, re.M)
+            self.run.note("redirects", node=node.name, pid=node.process and node.process.pid, devices=sum(map(int, counts)))
+
     def torment_relays(self, dice):
         """Relays keep nothing, so any fault of theirs is within the cluster's limits, whatever else is going on."""
         while self.run.rest(dice.uniform(3, 14)):
             relays = dice.sample(self.of("relay"), dice.choice([1, 1, 1, 2, 2, 3]))
+            for node in relays if self.run.redirects else ():
+                self.note_redirects(node)
             self.harm(relays, dice.choice(["kill", "kill", "pause", "pause", "stop"]), dice.choice([0.2, 1, 3, 5]))
 
     def torment_engines(self, dice):
