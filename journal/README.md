@@ -138,6 +138,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Flow control, and a pace that finds itself](flow-control.md) | current |
 | [A mass reconnect and slow links, on 200 machines](two-hundred-machines.md) | current |
 | [Saving while others catch up](saving-under-load.md) | current |
+| [Which relays a store lives on](placement.md) | current |
 | [One scheduler in place of the rates](scheduler.md) | current |
 | [The cost of one delivery](shared-pages-and-quiet-stores.md) | current |
 | [Thirty thousand devices at once](connection-storms.md) | partly replaced by [flow-control](flow-control.md) |
