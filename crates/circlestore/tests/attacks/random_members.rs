@@ -317,27 +317,35 @@ impl Story {
 impl Story {
     /// Returns how many users have their first keys again.
     fn play_with_returns(&mut self) -> Result<usize, String> {
-        let ada = self.devices[0].clone();
-        for round in 0..4 {
+        for _ in 0..4 {
             (0..STEPS / 6).for_each(|_| self.step());
             self.sync_all();
             let user = self.users[self.rng.usize(1..4)];
-            self.revoked.insert(user);
-            if let Ok(made) = ada.invite_replacement(user, Invitation::WEEK) {
-                let _ = self.sync(0, None);
-                self.use_code(&made.code);
-            }
-            (0..self.rng.usize(..STEPS / 6)).for_each(|_| self.step());
-            let _ = (ada.revoke(&[user], &[]), self.sync(0, None));
-            for id in texts(&ada, "SELECT '' || id FROM circlestore_proposals") {
-                let _ = ada.retract_proposal(Position(id.parse().unwrap()));
-                // A user who returns is in her circles again.
-                self.removals.retain(|(_, it), _| *it != user);
-            }
-            let _ = self.sync(0, None);
-            self.diary
-                .push(format!("round {round} has taken back {user}"));
+            self.replace_and_take_back(user, STEPS / 6);
         }
+        self.check_returns()
+    }
+
+    /// Fewer than `steps` random commands come between the two.
+    fn replace_and_take_back(&mut self, user: UserId, steps: usize) {
+        let ada = self.devices[0].clone();
+        self.revoked.insert(user);
+        if let Ok(made) = ada.invite_replacement(user, Invitation::WEEK) {
+            let _ = self.sync(0, None);
+            self.use_code(&made.code);
+        }
+        (0..self.rng.usize(..steps)).for_each(|_| self.step());
+        let _ = (ada.revoke(&[user], &[]), self.sync(0, None));
+        for id in texts(&ada, "SELECT '' || id FROM circlestore_proposals") {
+            let _ = ada.retract_proposal(Position(id.parse().unwrap()));
+            // A user who returns is in her circles again.
+            self.removals.retain(|(_, it), _| *it != user);
+        }
+        let _ = self.sync(0, None);
+        self.diary.push(format!("has taken back {user}"));
+    }
+
+    fn check_returns(&mut self) -> Result<usize, String> {
         self.sync_all();
         self.sync_all();
         self.check_outboxes()?;
@@ -375,12 +383,21 @@ impl Story {
 
 #[test]
 fn replacements_that_are_taken_back_leak_nothing_and_change_no_past_verdict() {
-    let mut returned = 0;
-    play_seeds("0..6", |story| {
-        story.play_with_returns().map(|it| returned += it)
-    });
-    assert!(returned > 0);
-    println!("{returned} users have returned");
+    play_seeds("0..6", |story| story.play_with_returns().map(drop));
+}
+
+/// The devices' keys are random, and most rounds of the test above end with no return. So here one is made certain.
+#[test]
+fn so_does_a_replacement_that_is_sure_to_have_been_taken_back() {
+    for seed in 1..5 {
+        let mut story = Story::new(seed);
+        let (cy, dan) = (story.devices[2].clone(), story.devices[3].clone());
+        story.stage.circle(&cy, &[&dan]);
+        story.sync_all();
+        story.replace_and_take_back(story.users[2], 1);
+        assert_eq!(story.check_returns(), Ok(1), "{}", story.diary.join("\n"));
+        story.play_with_returns().unwrap();
+    }
 }
 
 #[test]
