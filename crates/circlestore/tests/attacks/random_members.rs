@@ -321,20 +321,21 @@ impl Story {
             (0..STEPS / 6).for_each(|_| self.step());
             self.sync_all();
             let user = self.users[self.rng.usize(1..4)];
-            self.replace_and_take_back(user, STEPS / 6);
+            self.replace_and_take_back(user, |story| {
+                (0..story.rng.usize(..STEPS / 6)).for_each(|_| story.step())
+            });
         }
         self.check_returns()
     }
 
-    /// Fewer than `steps` random commands come between the two.
-    fn replace_and_take_back(&mut self, user: UserId, steps: usize) {
+    fn replace_and_take_back(&mut self, user: UserId, between: impl FnOnce(&mut Self)) {
         let ada = self.devices[0].clone();
         self.revoked.insert(user);
         if let Ok(made) = ada.invite_replacement(user, Invitation::WEEK) {
             let _ = self.sync(0, None);
             self.use_code(&made.code);
         }
-        (0..self.rng.usize(..steps)).for_each(|_| self.step());
+        between(self);
         let _ = (ada.revoke(&[user], &[]), self.sync(0, None));
         for id in texts(&ada, "SELECT '' || id FROM circlestore_proposals") {
             let _ = ada.retract_proposal(Position(id.parse().unwrap()));
@@ -389,12 +390,24 @@ fn replacements_that_are_taken_back_leak_nothing_and_change_no_past_verdict() {
 /// The devices' keys are random, and most rounds of the test above end with no return. So here one is made certain.
 #[test]
 fn so_does_a_replacement_that_is_sure_to_have_been_taken_back() {
-    for seed in 1..5 {
+    for seed in 0..6 {
         let mut story = Story::new(seed);
         let (cy, dan) = (story.devices[2].clone(), story.devices[3].clone());
         story.stage.circle(&cy, &[&dan]);
         story.sync_all();
-        story.replace_and_take_back(story.users[2], 1);
+        story.replace_and_take_back(story.users[2], |story| {
+            if seed < 2 {
+                return;
+            }
+            let (ada, bea) = (story.devices[0].clone(), story.devices[1].clone());
+            let circle = story.stage.circle(&ada, &[&bea]);
+            let note = format!("INSERT INTO note (audience, body) VALUES ('{circle}', 'text')");
+            story.stage.sync(&[&ada, &bea]);
+            bea.execute(&note, &[]).unwrap();
+            ada.remove_members(circle, &[story.users[1]]).unwrap();
+            let _ = story.sync(0, Some(1));
+            story.sync(0, None).unwrap();
+        });
         assert_eq!(story.check_returns(), Ok(1), "{}", story.diary.join("\n"));
         story.play_with_returns().unwrap();
     }
