@@ -124,6 +124,9 @@ Generated histories found neither. Both came from asking what else now holds the
 
 The check has about 50 devices, so its `--storm` is one of migrations and churn, and overloads no relay.
 
+**A test that passed by chance.** The random story of replacements required that some user had returned. Its devices have random keys: four runs of the same six seeds counted 2, 2, 1 and 2, and one in the test command none.
+A second story now stages a return, and requires it. Its reviewer asked for other people's changes in between, and for a store with a threshold of consent, and it has both.
+
 **Not attacked:** a circle of over 512 members, zones, redirects over TLS or in a browser, and the slower heartbeats. Nor were retiring's feed, SDK calls and wrong clocks, the Python guard, the PostgreSQL copy, or the fixes to `voided restore`, to undos after a reset and to what a revoked device keeps.
 
 **Weakened promises.** Format 9 had added exceptions to seven. Those to P9, P48, P52, P56 and P111 follow from erasing deleted rows on time, keeping keys until proof, and senior keys. P20 is whole again, and P60's is narrower.
