@@ -14,6 +14,19 @@
 **A log that a killed process has left.** SQLite's recovery takes a damaged frame for a torn one, and drops the later commits, with the app's unsent writes. A mark beside the log now says how many frames were synced.
 It is written as the write lock is let go, and not at the sync, because a commit that is killed in between is [written over](killed-commits.md). A mark inside the last frame's stamp was considered: damage to that frame takes it along.
 
+**A log that is gone.** The mark said nothing of a log that had been emptied or deleted, since any SQLite does that to a log that it has moved. Its synced commits vanished with no error. The evidence has to be in the database.
+
+| option | why not |
+| --- | --- |
+| Fail whenever a mark has no log | Reading the file with another SQLite, which is allowed, leaves just that. |
+| Keep the hash of the last commit's page in the mark | The mark is not synced, and a later commit changes the page. So a difference proves nothing. |
+| Keep that page's hash from before the commit | A page can return to its old bytes, as the outbox's does once it is empty. |
+| A counter that each durable commit raises | A local commit writes its rows' pages and one more. This would add another. |
+| The outbox's latest `seq`, with a counter for the durable commits that queue nothing | Chosen. An app's write costs no further page and no sync: one lookup, and a read and a write of 48 cached bytes. A commit to a local table alone can cost one more page. |
+
+The mark keeps the count from before the log's first durable commit too. A database that is older than that is a backup which someone has put back, and it opens.
+Two cases remain. If the mark is deleted with the log, the folder equals a backup of the database's file. And if the process was killed amid the writes that move the log, the count's page may have been moved while others have not.
+
 **Older folders.** Only a new file can reserve the bytes. `VACUUM` renumbers the rows of tables with no index, which had ruled it out, but `VACUUM INTO` does not. The synced rows are checked against their digests first, or the new checksums would vouch for old damage.
 
 **Mending.** `mend` first hides the rows, in a durable commit, and only then gives the damaged pages new checksums. The rows stay on disk until a reload has downloaded their replacements, since they may be the last copy.

@@ -79,8 +79,8 @@ pub use native::{
 };
 pub use states::{AudienceState, ItemState, OutboxItem};
 pub use storage::{
-    AppendOnlyFiles, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage, database_name,
-    database_number, open_database, prepare_new_database,
+    AppendOnlyFiles, CommitCount, DatabaseFiles, FileCopy, FileMerge, MergeNeed, Storage,
+    database_name, database_number, open_database, prepare_new_database,
 };
 pub use sync::{
     Audit, AuditAction, CheckpointRules, ChunkFetch, Log, LogEntry, LogQuery, Rotation, Subject,

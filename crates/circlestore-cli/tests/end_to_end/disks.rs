@@ -422,6 +422,76 @@ fn damage_to_the_log_that_a_killed_process_has_left_takes_back_no_write_unnotice
     assert_eq!(killed.rows(ITEM_IDS), ["first"]);
 }
 
+#[test]
+fn a_killed_processs_log_that_is_emptied_or_deleted_takes_back_no_commit_unnoticed() {
+    let site = Site::new();
+    let relay = site.relay();
+    let ada = site.store(&relay.url, NOTES);
+    ada.write(&item("first"));
+    ada.ok(&["local", "CREATE TABLE local__draft (text)"]);
+    let commits = [item("second"), "INSERT INTO local__draft VALUES (1)".into()];
+    for (index, (sql, is_deleted)) in commits
+        .iter()
+        .flat_map(|it| [(it, true), (it, false)])
+        .enumerate()
+    {
+        let [live, killed] = ["live", "killed"].map(|it| site.device(&format!("{it}{index}")));
+        copy_folder(&ada.folder, &live.folder);
+        let open = circlestore::Device::open(&live.folder, Default::default()).unwrap();
+        open.execute(sql, &[]).unwrap();
+        copy_folder(&live.folder, &killed.folder);
+        let log = killed.folder.join("circlestore.db-wal");
+        match is_deleted {
+            true => std::fs::remove_file(log).unwrap(),
+            false => std::fs::write(log, []).unwrap(),
+        }
+
+        // Looking does not use the evidence up.
+        assert_eq!(killed.error(&["sql", ITEM_IDS]), "DatabaseDamaged");
+        assert_eq!(killed.error(&["sql", &item("third")]), "DatabaseDamaged");
+        assert_eq!(
+            killed.ok(&["doctor"])["findings"][0]["error"],
+            "DatabaseDamaged"
+        );
+        killed.sync();
+        assert_eq!(killed.rows(ITEM_IDS), ["first"]);
+    }
+}
+
+#[test]
+fn a_log_that_another_sqlite_has_moved_or_a_backup_has_replaced_is_no_damage() {
+    let site = Site::new();
+    let relay = site.relay();
+    let (ada, killed) = (site.store(&relay.url, NOTES), site.device("killed"));
+    let (file, backup) = (killed.folder.join("circlestore.db"), site.path("backup.db"));
+    std::fs::copy(ada.folder.join("circlestore.db"), &backup).unwrap();
+    ada.write(&item("first"));
+    let open = circlestore::Device::open(&ada.folder, Default::default()).unwrap();
+    open.execute(&item("second"), &[]).unwrap();
+    let mark = |device: &Device| device.folder.join("circlestore.db-synced");
+    let old_mark = std::fs::read(mark(&ada)).unwrap();
+    open.execute(&item("third"), &[]).unwrap();
+    let leave_without_a_log = || {
+        copy_folder(&ada.folder, &killed.folder);
+        let other = rusqlite::Connection::open(&file).unwrap();
+        other
+            .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")
+            .unwrap();
+        drop(other);
+        assert!(mark(&killed).exists() && !killed.folder.join("circlestore.db-wal").exists());
+    };
+
+    leave_without_a_log();
+    assert_eq!(killed.rows(ITEM_IDS), ["first", "second", "third"]);
+    // A power cut can leave any earlier mark.
+    leave_without_a_log();
+    std::fs::write(mark(&killed), old_mark).unwrap();
+    assert_eq!(killed.rows(ITEM_IDS), ["first", "second", "third"]);
+    leave_without_a_log();
+    std::fs::copy(&backup, &file).unwrap();
+    assert_eq!(killed.count("item"), 0);
+}
+
 // Known issue K62.
 #[test]
 #[should_panic(expected = "the folder has the row in the clear")]

@@ -5,6 +5,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File, OpenOptions},
     io::{self, Read, Seek},
+    ops::Range,
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::{
@@ -27,7 +28,7 @@ use super::{
     layout,
 };
 use crate::{
-    DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
+    CommitCount, DatabaseFiles, Error, FileCopy, Result, database_name, database_number,
     storage::wait_while_busy,
 };
 
@@ -157,6 +158,14 @@ impl DatabaseFiles for FolderFiles {
         Some(log.len().wrapping_add(written_at.as_nanos() as u64))
     }
 
+    fn keeps_commit_counts(&self) -> bool {
+        true
+    }
+
+    fn note_durable_commit(&self, connection: &Connection, counts: Range<CommitCount>) {
+        checksums::mark_counts(connection, counts);
+    }
+
     fn room_beside(&self, number: u64, size: u64) -> Option<u64> {
         let in_the_log = size.saturating_sub(fs::metadata(self.path_of(number)).ok()?.len());
         Some(super::spare_room::free_bytes(&self.folder)?.saturating_sub(in_the_log))
@@ -181,7 +190,11 @@ impl DatabaseFiles for FolderFiles {
         if !file.try_exists().map_err(|source| self.failed(source))? {
             return Ok(None);
         }
-        let (mut connection, mut flushers) = (connection?, self.flushers.lock());
+        let mut connection = connection?;
+        if sync_mark::is_log_lost(&file, &connection)? {
+            return Err(circlestore_rows::Error::Damaged("write-ahead log").into());
+        }
+        let mut flushers = self.flushers.lock();
         flushers.retain(|number, _| self.path_of(*number).try_exists().unwrap_or(true));
         let flusher = Flusher::new(&file);
         flusher.follow(&mut connection)?;

@@ -8,7 +8,8 @@ use std::{collections::BTreeSet, path::Path, sync::Arc};
 use rusqlite::{Connection, config::DbConfig};
 
 use super::{
-    SystemEntropy, checksums,
+    SystemEntropy,
+    checksums::{self, sync_mark},
     files::{FolderFiles, connect, connect_with},
     layout::{self, Files},
     rekey::keep_only_database_in_use,
@@ -49,11 +50,12 @@ pub(super) fn mend(folder: &Path) -> Result<bool> {
     Ok(true)
 }
 
-/// Gives up the commits that a damaged write-ahead log has from the damage on. Returns whether there was such a log.
+/// Gives up the commits that a damaged write-ahead log has from the damage on, or that a lost one had. Returns whether there was such a log.
 fn cut_damaged_logs(folder: &Path, files: &FolderFiles) -> Result<bool> {
     let mut has_cut = false;
     for file in files.numbers()?.into_iter().map(|it| files.path_of(it)) {
-        if !checksums::sync_mark::is_log_damaged(&file).map_err(|source| files.failed(source))? {
+        let is_damaged = sync_mark::is_log_damaged(&file).map_err(|source| files.failed(source))?;
+        if !is_damaged && !sync_mark::is_log_lost(&file, &connect(&file)?)? {
             continue;
         }
         let _tenancy = Tenancy::sole(folder)?;
@@ -64,9 +66,10 @@ fn cut_damaged_logs(folder: &Path, files: &FolderFiles) -> Result<bool> {
         if has_broken_trees(&connection, None)? {
             return Err(BEYOND_MENDING.into());
         }
-        // This commit takes the place of the damaged one, and moves the mark.
+        // This commit takes the place of the damaged one.
         connection.pragma_update(None, "synchronous", "FULL")?;
         connection.put(ROWS_DAMAGED, &())?;
+        sync_mark::forget(&file).map_err(|source| files.failed(source))?;
         has_cut = true;
     }
     Ok(has_cut)

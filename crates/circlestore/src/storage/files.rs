@@ -46,6 +46,14 @@ pub trait DatabaseFiles: Send + Sync {
         None
     }
 
+    /// Whether another program could delete a write-ahead log, so that [`Self::note_durable_commit`] is worth calling.
+    fn keeps_commit_counts(&self) -> bool {
+        false
+    }
+
+    /// Follows a durable commit, with the database's count before and after it.
+    fn note_durable_commit(&self, _: &Connection, _counts: std::ops::Range<super::CommitCount>) {}
+
     /// Looks for damage in a staging copy that SQLite's own check would miss.
     fn check_copy(&self, _number: u64) -> Result<()> {
         Ok(())

@@ -7,6 +7,7 @@ pub(crate) mod busy;
 pub(crate) mod cancelled_adds;
 mod checkpoint_state;
 mod code_seed;
+mod commit_count;
 mod conversions;
 mod descriptions;
 mod directory;
@@ -72,6 +73,7 @@ use crate::{Error, Result};
 #[cfg(feature = "encryption")]
 pub(crate) use self::busy::wait_while_busy;
 pub use self::checkpoint_state::CheckpointRules;
+pub use self::commit_count::CommitCount;
 #[cfg(feature = "native")]
 pub(crate) use self::files::has_temporary_files;
 pub use self::files::{
@@ -228,6 +230,7 @@ pub(crate) struct Database {
     /// The store whose device this was when it was first read.
     store: Option<StoreId>,
     durability: Option<Durability>,
+    write_start: commit_count::WriteStart,
     is_loading: bool,
     /// A switch to a staging copy has failed, and its mark may still be in the write-ahead log.
     is_switch_in_doubt: bool,
@@ -292,6 +295,7 @@ impl Database {
                 in_step_at: None,
                 store: None,
                 durability: None,
+                write_start: commit_count::WriteStart::default(),
                 is_loading: false,
                 is_switch_in_doubt: false,
             }),
@@ -326,7 +330,9 @@ impl Database {
                 // The next try waits for the write lock, and so for whoever is discarding it.
                 can_discard = database.discard_killed_commit().unwrap_or(true);
             }
-        })
+        })?;
+        self.write_start = self.write_start();
+        Ok(())
     }
 
     /// Starts a transaction in the file that is in use, and takes in what other processes have done.
@@ -500,7 +506,7 @@ impl Database {
         let news = self.commit_news.clone().filter(|_| has_written);
         let _committing = news.as_ref().map(|news| news.begin_commit());
         if has_written && self.durability == Some(Durability::Durable) {
-            return self.commit_with_mark();
+            return self.commit_counted(Self::commit_with_mark);
         }
         Ok(self.rows.commit()?)
     }

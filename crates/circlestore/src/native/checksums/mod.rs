@@ -2,7 +2,7 @@
 //!
 //! - `stamp` is the format of a page's checksum.
 //! - `vfs` writes one with each page, to the database or to its write-ahead log, and checks it at each read.
-//! - `sync_mark` finds damage to a log that a killed process has left, which SQLite would take for the log's end.
+//! - `sync_mark` finds that a log which a killed process has left is damaged or gone. SQLite would take that for the log's end.
 //! - `adding` gives checksums to a database that was made without them.
 
 mod adding;
@@ -14,5 +14,5 @@ mod vfs;
 pub(super) use self::{
     adding::{add_if_alone, add_to_database},
     stamp::{damaged_pages, stamp_all},
-    vfs::{lacks_checksums, overlook_damage, reserve, vfs},
+    vfs::{lacks_checksums, mark_counts, overlook_damage, reserve, vfs},
 };

@@ -4,22 +4,30 @@
 //! So after each sync a small file beside the log, the *sync mark*, is told how many frames are committed and on the disk.
 //! A log that ends before its mark has been damaged. The mark is never synced itself: an older one only proves less.
 //!
+//! A log that is gone may instead have been moved into the database, by any SQLite. So the mark also has the
+//! [counts](CommitCount) of the log's durable commits. A database that stands before the last of them has lost its log.
+//!
 //! <https://sqlite.org/walformat.html> has the formats of the log and of its index.
 
 use std::{
     fs::{self, File},
     io::{self, BufReader, Read},
+    ops::Range,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
+use rusqlite::{Connection, config::DbConfig};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::stamp::log_sum;
-use crate::native::layout::if_found;
+use crate::{CommitCount, Error, Result, native::layout::if_found};
 
 /// What follows a database's name in that of its mark.
 pub(in crate::native) const SUFFIX: &str = "-synced";
+/// The file has a [`Mark`] and then [`Counts`], each with a hash of its own.
+const MARK_BYTES: usize = 20;
+const COUNTS_BYTES: usize = 48;
 const LOG_HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
 /// The index starts with two copies of this.
@@ -54,7 +62,43 @@ impl Mark {
             salt: *salt,
             frames: u32::from_le_bytes(*rest.first_chunk()?),
         };
-        (mark.bytes() == bytes).then_some(mark)
+        bytes.starts_with(&mark.bytes()).then_some(mark)
+    }
+}
+
+/// From the database's count before a log's first durable commit, to that after its last.
+struct Counts {
+    salt: [u8; 8],
+    range: Range<CommitCount>,
+}
+
+impl Counts {
+    fn bytes(&self) -> [[u8; 8]; COUNTS_BYTES / 8] {
+        let Range { start, end } = self.range;
+        let mut words = [
+            self.salt,
+            start.other_commits.to_le_bytes(),
+            start.last_seq.to_le_bytes(),
+            end.other_commits.to_le_bytes(),
+            end.last_seq.to_le_bytes(),
+            [0; 8],
+        ];
+        words[5] = xxh3_64(words.as_flattened()).to_le_bytes();
+        words
+    }
+
+    fn read(file: &File) -> Option<Self> {
+        let mut words = [[0; 8]; COUNTS_BYTES / 8];
+        (file.read_exact_at(words.as_flattened_mut(), MARK_BYTES as u64)).ok()?;
+        let count = |at: usize| CommitCount {
+            other_commits: u64::from_le_bytes(words[at]),
+            last_seq: i64::from_le_bytes(words[at + 1]),
+        };
+        let counts = Self {
+            salt: words[0],
+            range: count(1)..count(3),
+        };
+        (counts.bytes() == words).then_some(counts)
     }
 }
 
@@ -72,16 +116,30 @@ impl MarkFile {
         }
     }
 
-    /// The commit has worked whether or not this does.
-    pub fn write(&mut self, mark: Mark) {
+    fn opened(&mut self) -> Option<&File> {
         if self.file.is_none() {
             let mut options = File::options();
-            options.write(true).create(true).mode(0o600);
+            options.read(true).write(true).create(true).mode(0o600);
             self.file = options.open(&self.path).ok();
         }
-        if let Some(file) = &self.file {
+        self.file.as_ref()
+    }
+
+    /// The commit has worked whether or not this does.
+    pub fn write(&mut self, mark: Mark) {
+        if let Some(file) = self.opened() {
             let _ = file.write_all_at(&mark.bytes(), 0);
         }
+    }
+
+    /// Adds one commit's counts to those of its log.
+    pub fn write_counts(&mut self, Mark { salt, .. }: Mark, mut range: Range<CommitCount>) {
+        let Some(file) = self.opened() else { return };
+        if let Some(known) = Counts::read(file).filter(|it| it.salt == salt) {
+            range = known.range.start.min(range.start)..known.range.end.max(range.end);
+        }
+        let bytes = Counts { salt, range }.bytes();
+        let _ = file.write_all_at(bytes.as_flattened(), MARK_BYTES as u64);
     }
 
     /// For when the log has been moved into the database, and is deleted.
@@ -106,6 +164,29 @@ pub(in crate::native) fn is_log_damaged(database: &Path) -> io::Result<bool> {
     // A writer that starts the log over spoils the first look, and has changed the salt by the second.
     let log = with_suffix(database, "-wal");
     Ok(ends_before(&log, mark)? && ends_before(&log, mark)?)
+}
+
+/// Whether a database lacks durable commits because its log has been emptied or deleted. Others may be writing to it.
+///
+/// One that is older than that log's start is a backup which has been put in its place.
+pub(in crate::native) fn is_log_lost(database: &Path, connection: &Connection) -> Result<bool> {
+    let path = with_suffix(database, SUFFIX);
+    let file = if_found(File::open(&path)).map_err(|source| Error::Io { path, source })?;
+    // This comes first, so the database is read at the marked commit or a later one.
+    let Some(counts) = file.as_ref().and_then(Counts::read) else {
+        return Ok(false);
+    };
+    // The last connection to close would delete the mark.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    let is_lost = connection.table_exists(None, "circlestore__meta")?
+        && counts.range.contains(&CommitCount::of(connection)?);
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, is_lost)?;
+    Ok(is_lost)
+}
+
+/// Accepts the loss of what the mark has that the log lacks.
+pub(in crate::native) fn forget(database: &Path) -> io::Result<()> {
+    if_found(fs::remove_file(with_suffix(database, SUFFIX))).map(drop)
 }
 
 fn ends_before(log: &Path, mark: Mark) -> io::Result<bool> {

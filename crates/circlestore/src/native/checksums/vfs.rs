@@ -5,6 +5,7 @@
 
 use std::{
     ffi::{CStr, OsStr, c_char, c_int, c_void},
+    ops::Range,
     os::unix::ffi::OsStrExt,
     path::Path,
     ptr, slice,
@@ -17,11 +18,13 @@ use super::{
     stamp::{Header, Place, STAMP_BYTES, is_sound, page_size_with_room, stamp, stamped_page_size},
     sync_mark::{IndexHeader, Mark, MarkFile},
 };
+use crate::CommitCount;
 
 const VFS: &CStr = c"circlestore-checksums";
 /// This VFS's own file controls. Any other answers that it does not know them.
 const OVERLOOK_DAMAGE: c_int = 0x6373_0001;
 const LACKS_CHECKSUMS: c_int = 0x6373_0002;
+const MARK_COUNTS: c_int = 0x6373_0003;
 
 /// The name of the VFS.
 pub(in crate::native) fn vfs() -> &'static CStr {
@@ -58,6 +61,13 @@ pub(in crate::native) fn overlook_damage(connection: &Connection) {
 /// Whether this is a connection to a plain folder's database, and that has no room for stamps.
 pub(in crate::native) fn lacks_checksums(connection: &Connection) -> bool {
     file_control(connection, LACKS_CHECKSUMS, 0) != 0
+}
+
+/// Tells the mark of a durable commit that this connection has just made.
+pub(in crate::native) fn mark_counts(connection: &Connection, mut counts: Range<CommitCount>) {
+    let pointer = (&raw mut counts).cast();
+    // SAFETY: only this VFS knows the operation, and it reads a value of that type.
+    unsafe { ffi::sqlite3_file_control(connection.handle(), ptr::null(), MARK_COUNTS, pointer) };
 }
 
 fn file_control(connection: &Connection, operation: c_int, mut argument: c_int) -> c_int {
@@ -326,6 +336,12 @@ unsafe extern "C" fn control(
         match operation {
             OVERLOOK_DAMAGE => (*shared).overlooks_damage = true,
             LACKS_CHECKSUMS => *argument.cast() = c_int::from(page_size(file) == Ok(None)),
+            MARK_COUNTS => {
+                if let Some(log) = committed(file) {
+                    let counts = &*argument.cast::<Range<CommitCount>>();
+                    (*shared).mark.write_counts(log, counts.clone());
+                }
+            }
             _ => return really!(xFileControl(file, operation, argument)),
         }
         ffi::SQLITE_OK
