@@ -141,6 +141,13 @@ run_stages() {
   done
 }
 
+# Only the end of a long log may be kept, so it must say what failed. Rust names the failed tests last, after their output.
+repeat_failure() {
+  [[ -s $logs/$1 ]] || return 0
+  echo "--- From the output of $1:"
+  { grep -a -m 4 -A 4 -E 'panicked at|^ *--- FAIL|^(FAIL|ERROR): |^ *✖' "$logs/$1" || true; tail -n 15 "$logs/$1"; } | cut -c 1-200
+}
+
 # Lists the stages, and fails if one did.
 summarise() {
   local name failed=()
@@ -150,5 +157,8 @@ summarise() {
     has_passed "$name" || failed+=("$name")
   done
   echo "In all: $SECONDS s on $cores cores."
-  ((${#failed[@]} == 0)) || { echo "To run only those that failed: ./run test ${failed[*]}" && return 1; }
+  ((${#failed[@]})) || return 0
+  for name in "${failed[@]}"; do repeat_failure "$name"; done
+  echo "To run only those that failed: ./run test ${failed[*]}"
+  return 1
 }
