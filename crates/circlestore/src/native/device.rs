@@ -19,7 +19,9 @@ use super::{
     folder::Folder,
     import,
     link::Dialer,
-    mending, proxy, rekey, salvage, screen,
+    mending, proxy,
+    readers::Readers,
+    rekey, salvage, screen,
 };
 use crate::{
     CopyProgress, Device, Error, FolderKey, Log, LogQuery, Milestone, NewStore, Options,
@@ -126,11 +128,15 @@ impl Device {
             Rotation::SYNC_PATIENCE,
         );
         let lock = || proxy::lock_or_wait(self, folder, limit, interrupt);
+        let readers = Readers::before_a_sync(self);
         let Some(lock) = interrupt.ending_waits(limit.deadline, lock)? else {
+            readers.outwait(limit, interrupt, || ());
             return Ok(());
         };
         let outcome = blocking::on_another_thread(|| {
-            driver::run(self, folder, Goal::Once(limit, interrupt.clone()))
+            let outcome = driver::run(self, folder, Goal::Once(limit, interrupt.clone()));
+            readers.outwait(limit, interrupt, || _ = self.wipe_traces());
+            outcome
         });
         drop(lock);
         self.let_go_if_dormant();

@@ -25,6 +25,7 @@ mod link;
 mod mending;
 mod options;
 mod proxy;
+mod readers;
 mod rekey;
 mod retry_after;
 mod salvage;

@@ -62,6 +62,6 @@ pub(crate) fn was_given_up(error: &Error) -> bool {
     error.name() == "Busy" && should_give_up()
 }
 
-pub(super) fn should_give_up() -> bool {
+pub(crate) fn should_give_up() -> bool {
     SHOULD_GIVE_UP.with_borrow(|condition| condition.as_ref().is_some_and(|it| it()))
 }

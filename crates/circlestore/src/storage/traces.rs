@@ -5,23 +5,20 @@
 //! at any point only puts the rest off. In files that overwrite nothing, [a merge](super::merges)
 //! goes last instead.
 
-use std::{cell::Cell, collections::BTreeSet};
+use std::collections::BTreeSet;
 
 use circlestore_protocol::{Audience, CircleId, DeviceId, PublicKeys, codec::encode};
 use rusqlite::Connection;
 
 use super::{
-    Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, busy, file_store,
-    merges, parsed, sent_writes, staging,
+    Database, Durability, LockedDatabase, Seed, Settings, SharedDatabase, Sql, file_store, merges,
+    parsed, sent_writes, staging,
 };
 use crate::{Error, Result};
 
 pub(super) const OWED: &str = "tables to scrub";
 /// Stands among them for the pages that no table has. It sorts first, and so is done last.
 const FREE_PAGES: &str = "";
-/// How often a purge that has just been scrubbed tries to empty the WAL, which takes two seconds or more.
-/// Another process's live queries read after every commit, so one is often still on the one before.
-const TRIES_FOR_READERS: i32 = 4000;
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
 const OWN: [&str; 13] = [
@@ -194,9 +191,7 @@ pub(crate) fn zero_free_pages(connection: &Connection) -> Result<()> {
 }
 
 /// A reader in another process can need the old pages. The WAL then stays owed.
-///
-/// Returns whether a reader of an earlier commit was in the way, for which this does not wait.
-fn empty_wal(database: &mut LockedDatabase, wait_for_log: impl Fn()) -> Result<bool> {
+fn empty_wal(database: &mut LockedDatabase, wait_for_log: impl Fn()) -> Result<()> {
     let checkpoint = |database: &Database, mode: &str| -> Result<bool> {
         let is_whole = |row: &rusqlite::Row<'_>| {
             Ok(row.get::<_, i64>(0)? == 0 && row.get::<_, i64>(1)? == row.get::<_, i64>(2)?)
@@ -204,16 +199,14 @@ fn empty_wal(database: &mut LockedDatabase, wait_for_log: impl Fn()) -> Result<b
         Ok(database.select(&format!("PRAGMA wal_checkpoint({mode})"), [], is_whole)? == [true])
     };
     // Only the second waits, for a writer or for readers of the latest commit.
-    let is_moved = Cell::new(false);
     let is_empty = database.patiently(|database| {
         wait_for_log();
-        is_moved.set(checkpoint(database, "PASSIVE")?);
-        Ok(is_moved.get() && checkpoint(database, "TRUNCATE")?)
+        Ok(checkpoint(database, "PASSIVE")? && checkpoint(database, "TRUNCATE")?)
     })?;
-    if is_empty {
-        database.write(Durability::Recomputable, forget_old_versions_owed)?;
+    if !is_empty {
+        return Ok(());
     }
-    Ok(!is_moved.get())
+    database.write(Durability::Recomputable, forget_old_versions_owed)
 }
 
 /// Whether every table has been scrubbed, and only the old versions of their pages are left.
@@ -221,6 +214,12 @@ pub(super) fn owes_only_old_versions(connection: &Connection) -> Result<bool> {
     Ok(connection
         .get::<Vec<String>>(OWED)?
         .is_some_and(|it| it.is_empty()))
+}
+
+/// Whether only a reader keeps what a purge has erased in the WAL.
+#[cfg(feature = "native")]
+pub(crate) fn waits_for_a_reader(database: &Database) -> Result<bool> {
+    Ok(!database.is_append_only() && owes_only_old_versions(database.connection())?)
 }
 
 pub(super) fn forget_old_versions_owed(database: &mut Database) -> Result<()> {
@@ -238,8 +237,6 @@ pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> R
     let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
     // This comes first, since it makes room for the rest.
     outcome = outcome.and(file_store::room::free_erased(shared, &wait_for_log));
-    // A reader that has outlasted one call is a long one, and must not hold up each later step of syncing.
-    let mut tries = 0..0;
     loop {
         let mut database = shared.lock();
         wait_for_log();
@@ -247,7 +244,6 @@ pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> R
             break;
         };
         if let Some(table) = tables.into_iter().rfind(|it| !failed.contains(it)) {
-            tries = 0..TRIES_FOR_READERS;
             if let Err(error) = scrub(&mut database, &table) {
                 outcome = outcome.and(Err(error));
                 failed.insert(table);
@@ -255,13 +251,8 @@ pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> R
         } else if database.is_append_only() {
             break;
         } else {
-            let emptied = empty_wal(&mut database, &wait_for_log);
-            let has_a_reader = std::mem::replace(&mut outcome, Ok(())).and(emptied)?;
-            let is_done = database.get::<Vec<String>>(OWED)?.is_none();
-            drop(database);
-            if !has_a_reader || busy::should_give_up() || !tries.next().is_some_and(busy::pause) {
-                return Ok(is_done);
-            }
+            outcome.and(empty_wal(&mut database, &wait_for_log))?;
+            return Ok(database.get::<Vec<String>>(OWED)?.is_none());
         }
     }
     outcome?;
