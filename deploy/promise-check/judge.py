@@ -388,11 +388,13 @@ class Judge:
     def former_seen(self, item: dict, place: Place, label: str) -> str | None:
         """The row that had this label before it was moved away and back, if the write can have seen that one and has missed its row.
 
-        The record does not show whether its device had read the return, so the verdict says which of the two it meant."""
+        Unless the record shows that its device had not read the return, the verdict says which of the two it meant."""
         keys = self.model.keys
         verdicts = {it for at in self.positions.get(item.get("id"), []) for it in self.log[at]["verdicts"].values()}
         seen = [it.name for it in keys.formers.get(place, ()) if it.name != keys.holders[place] and label in keys.labels[place, it.name]]
-        return seen[-1] if seen and verdicts & {"ParentMissing", "RowDeleted"} else None
+        made = self.items.get(item.get("original"), item)
+        was_behind = any(it["began"] > made["t"] and it["position"] < keys.arrived_at[place] for it in self.progress[made["phone"]])
+        return seen[-1] if seen and (was_behind or verdicts & {"ParentMissing", "RowDeleted"}) else None
 
     def has_seen(self, item: dict, position: float) -> bool:
         """Whether its device is known to have shown the write at that position. An undecided one has none, and is its own."""

@@ -282,7 +282,7 @@ class Cluster(Servers):
             for m in self.all_hosts if kind == "relay" else self.hosts:
                 name = f"{kind}-{m}"
                 more = ["--", "--allow-create", "anyone", "--etcd-retention-ms", run.dice.choice([1000, 5000, 60000]), *flags] if kind == "relay" else []
-                more += ["--url", urls[m]] if urls and kind == "relay" else []
+                more += ["--url", urls[m], "--zone", "abc"[(m - 1) % 3], "--etcd-zones", "a,b,c"] if urls and kind == "relay" else []
                 data = run.root / "data" / name
                 self.nodes[name] = Node(run, name, [*self.inside(m), self.program, "run", self.config / name, data, *more], data)
         for node in self.of("etcd", "postgres"):
