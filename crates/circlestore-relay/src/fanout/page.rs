@@ -122,6 +122,9 @@ impl FeedPage {
             (fan_out.messages).get_or_make(span, readers * SHARED_BYTES_A_READER, make)
         };
         let mut through = tail.block_end(after, end, size);
+        if let Some(last) = last_before_migration(tail.records(after, through), &view, after) {
+            through = last;
+        }
         let circles = Vec::from_iter(tail.circles_for(reader.user, rosters, after));
         let mut access = Access::of(reader.id, rosters);
         let private = match circles[..] {
@@ -181,8 +184,7 @@ impl FeedPage {
             revocation(view.state.rosters(), reader).unwrap_or(view.state.tip().position)
         };
         if let Some(page) = log.shared_page(after).await? {
-            let last =
-                last_before_removal(page.between(after, end), log.view().state.rosters(), reader);
+            let last = last_of_page(page.between(after, end), &log.view(), reader, after);
             let end = last.map_or(end, |last| last.min(end));
             if let records @ [.., last] = page.between(after, end) {
                 return Ok(Self::of(records, last.tip().mark(), log, reader, cursor));
@@ -203,7 +205,7 @@ impl FeedPage {
             audiences.map(log_range).collect()
         };
         let mut records = log.read(&log_ranges, ReadLane::Backlog).await?;
-        let last = last_before_removal(&records.items, log.view().state.rosters(), reader);
+        let last = last_of_page(&records.items, &log.view(), reader, after);
         if let Some(last) = last.filter(|last| *last < end) {
             records.items.retain(|record| record.position() <= last);
             records.is_last = false;
@@ -294,6 +296,32 @@ fn circle_message(
         whole.cloned().unwrap_or_else(shown)
     });
     EncodedMessage::private(&Vec::from_iter(writes))
+}
+
+/// Where a page that starts `after` must end, if it cannot have all of these records.
+fn last_of_page(
+    records: &[Record],
+    view: &LogView,
+    reader: Reader,
+    after: Position,
+) -> Option<Position> {
+    let removal = last_before_removal(records, view.state.rosters(), reader);
+    (removal.into_iter())
+        .chain(last_before_migration(records, view, after))
+        .min()
+}
+
+/// A migration starts a block, so that a device can stop just before it, and run it in a copy of its database.
+fn last_before_migration<'a>(
+    records: impl IntoIterator<Item = &'a Record>,
+    view: &LogView,
+    after: Position,
+) -> Option<Position> {
+    let (state, first) = (&view.state, after.next());
+    let latest = Some(state.latest_migration()).filter(|it| *it > first)?;
+    (records.into_iter().take_while(|it| it.position() <= latest))
+        .find(|it| it.position() > first && state.may_be_a_migration(&it.entry, it.position()))
+        .map(|it| Position(it.position().0 - 1))
 }
 
 /// The furthest that a page with these records may go: to just before the reader's removal from a

@@ -267,6 +267,11 @@ impl Tail {
         self.kept[short_of_full].record().position()
     }
 
+    /// Its records between two positions.
+    pub fn records(&self, after: Position, through: Position) -> impl Iterator<Item = &Record> {
+        self.between(after, through).map(|kept| kept.record())
+    }
+
     /// The store's writes between two positions that it has.
     pub fn store_parts(
         &self,

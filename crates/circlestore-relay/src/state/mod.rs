@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use bytes::Bytes;
 use circlestore_protocol::{
-    Audience, Chain, Change, Denial, DeviceId, Hash, Position, Rosters, SequenceProof,
+    Audience, Chain, Change, Denial, DeviceId, Entry, Hash, Position, Rosters, SequenceProof,
     SnapshotArchive, StoreFormat, StoreId, VerifiedEntry, WriteId, WriteKind,
     message::EntryReceipt,
 };
@@ -128,7 +128,8 @@ impl LogState {
         self.latest_migration
     }
 
-    fn may_be_a_migration(&self, entry: &VerifiedEntry, position: Position) -> bool {
+    /// See [`Self::latest_migration`].
+    pub fn may_be_a_migration(&self, entry: &Entry, position: Position) -> bool {
         let store = self.rosters.store();
         entry.write().is_some_and(|write| {
             write.kind == WriteKind::Changes

@@ -28,6 +28,7 @@ mod feeds;
 mod install;
 mod local;
 mod migration;
+mod migration_size;
 mod purge;
 mod refused_triggers;
 pub(crate) mod rows_read;

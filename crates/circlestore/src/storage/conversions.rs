@@ -27,7 +27,7 @@ const STEPS: [&str; 4] = [
 /// Gives up a load's staging copy. Its switch would carry over the edits of just the old format's tables. The load keeps
 /// its downloads, and starts in a new copy.
 const END_STAGING: &str = "
-    DELETE FROM circlestore__meta WHERE name IN ('staging copy', 'checksum of the staging copy');
+    DELETE FROM circlestore__meta WHERE name IN ('staging copy', 'checksum of the staging copy', 'load');
     DROP TABLE IF EXISTS circlestore__noted_tables;
     DROP TABLE IF EXISTS circlestore__edited_keys;";
 

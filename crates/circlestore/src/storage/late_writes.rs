@@ -20,10 +20,15 @@ pub(crate) fn prepare_for_migration(
 ) -> Result<()> {
     if database.outbox.items().iter().any(|it| it.task.is_write()) {
         rebase::put_writes_back(database, device)?;
-        database.outbox.note_change();
-        database.overlay.met_by = Some(position);
+        note_rows_met_by(database, position);
     }
     Ok(())
+}
+
+/// Says that the writes were last shown on the rows that the migration at `position` meets.
+pub(crate) fn note_rows_met_by(database: &mut Database, position: Position) {
+    database.outbox.note_change();
+    database.overlay.met_by = Some(position);
 }
 
 /// Reads a write that is off, and converts it if it is late. Its content stays what its author wrote.

@@ -80,10 +80,15 @@ pub(crate) fn note_drops(database: &mut Database) -> Result<bool> {
     if tables.is_empty() {
         Ok(false)
     } else {
-        sent_writes::erase(database, Audience::Store)?;
-        file_store::purging::note_drop(database)?;
-        owe_scrubbing(database, tables).map(|()| true)
+        note_drop(database, tables).map(|()| true)
     }
+}
+
+/// Follows a drop, of which these synced tables still have traces.
+pub(crate) fn note_drop(database: &mut Database, tables: Vec<String>) -> Result<()> {
+    sent_writes::erase(database, Audience::Store)?;
+    file_store::purging::note_drop(database)?;
+    owe_scrubbing(database, tables)
 }
 
 /// Follows a step of syncing that has left something to scrub in the library's own tables.

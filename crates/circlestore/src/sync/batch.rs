@@ -27,6 +27,14 @@ pub(super) struct Batch<'a> {
     pub unsaved: Unsaved,
     /// They are routed even if the transaction fails, since it may have ended the session or given up a download.
     pub signals: &'a mut Vec<Signal>,
+    /// The migration that is next in the log, if a staging copy has run it on these rows already.
+    pub migrated: Option<MigrationVerdict>,
+}
+
+pub(in crate::sync) struct MigrationVerdict {
+    pub position: Position,
+    /// The name of the reason why it has lost, if it has.
+    pub loss: Option<&'static str>,
 }
 
 /// What is written once, at the end of the batch.
@@ -75,6 +83,7 @@ impl<'a> Batch<'a> {
             events: Vec::new(),
             unsaved: Unsaved::default(),
             signals,
+            migrated: None,
         }
     }
 

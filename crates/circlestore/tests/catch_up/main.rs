@@ -6,6 +6,7 @@ mod dormant;
 mod growth;
 mod large_circles;
 mod large_loads;
+mod large_migrations;
 mod live;
 mod pocket;
 mod progress;

@@ -16,6 +16,7 @@ mod continuity;
 mod data;
 pub(super) mod drops;
 mod earlier_copies;
+mod extent;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;

@@ -64,6 +64,8 @@ pub(super) fn arrive(batch: &mut Batch<'_>, outcome: Outcome) -> Result<()> {
     }
     if outcome.has_store {
         move_store(batch)
+    } else if let Some(migration) = outcome.migration {
+        migration.arrive(batch)
     } else if outcome.purged.is_empty() {
         Ok(())
     } else {

@@ -14,6 +14,7 @@ use super::{
     arrival,
     download::Downloads,
     failures::{self, CopyProblem, LoadFailure},
+    migrating::{self, HeldMigration},
     shortcuts::Survey,
     size::SizeRule,
     staging_copy::{self, StagingCopy},
@@ -22,7 +23,10 @@ use super::{
 use crate::{
     Device, Error, FileCopy, Result,
     storage::{Database, Durability, Sql, lost_changes, rebase, staging},
-    sync::{replica::Replica, session::phase::EndReason, signal::Signal, state::STAGED_LOAD},
+    sync::{
+        audiences::transfers, batch::Batch, replica::Replica, session::phase::EndReason,
+        signal::Signal, state::STAGED_LOAD,
+    },
 };
 
 /// Runs the device's loads, one at a time.
@@ -121,6 +125,9 @@ impl Loader {
     ) -> Result<Option<LoadEvent>> {
         if replica.sync_state.staged.is_none() {
             return self.begin_store(replica, survey, now_ms);
+        }
+        if give_up_outdated_migration(replica)? {
+            return Ok(None);
         }
         match self.advance(replica, now_ms) {
             Ok(state) => self.state = state,
@@ -243,8 +250,10 @@ impl Loader {
             return Ok(None);
         }
         let (cursor, limit) = cursor_and_limit(replica, self.size_rule)?;
+        let passes_a_migration = (replica.device.lock())
+            .read(|it| migrating::is_in_the_store_load(it, sync_state, self.size_rule))?;
         // The size can only grow as the circles' tails arrive, so a large load need not wait for them.
-        if sync_state.size_of_store_load() > limit {
+        if sync_state.size_of_store_load() > limit || passes_a_migration {
             replica.session.wake_by(now_ms);
             stage_store(replica, cursor).map(|()| None)
         } else if sync_state.is_store_load_downloaded() {
@@ -436,16 +445,41 @@ fn stage_store(replica: &mut Replica, cursor: Position) -> Result<()> {
 
 /// Records that a load is to run in a staging copy. The next poll starts to make that.
 fn stage(replica: &mut Replica, load: &Load) -> Result<()> {
+    replica.transact(|batch| stage_in(batch, load))
+}
+
+/// The same for a migration, in the transaction that has held its block back.
+pub(in crate::sync) fn stage_migration(batch: &mut Batch<'_>, held: HeldMigration) -> Result<()> {
+    stage_in(batch, &Load::of_migration(held))
+}
+
+/// Returns whether the staging copy was for a migration whose block can no longer be folded as it was kept.
+fn give_up_outdated_migration(replica: &mut Replica) -> Result<bool> {
+    let sync_state = &replica.sync_state;
+    // A migration uses no audience's downloads.
+    if sync_state.staged.as_ref().is_some_and(|it| !it.is_empty()) {
+        return Ok(false);
+    }
+    let is_next = replica.device.lock().read(|database| {
+        let load = database.get::<Load>(STAGED_LOAD)?;
+        let held = load.as_ref().and_then(Load::migration);
+        held.map_or(Ok(true), |it| it.is_next(database, sync_state))
+    })?;
+    if !is_next {
+        replica.transact(transfers::abandon_staging)?;
+    }
+    Ok(!is_next)
+}
+
+fn stage_in(batch: &mut Batch<'_>, load: &Load) -> Result<()> {
     tracing::info!(
         audiences = load.audiences().len(),
         "a load needs a staging copy"
     );
-    replica.transact(|batch| {
-        batch.database.put(STAGED_LOAD, load)?;
-        batch.sync_state.staged = Some(load.audiences().clone());
-        batch.signals.push(Signal::BlocksMustWait);
-        Ok(())
-    })
+    batch.database.put(STAGED_LOAD, load)?;
+    batch.sync_state.staged = Some(load.audiences().clone());
+    batch.signals.push(Signal::BlocksMustWait);
+    Ok(())
 }
 
 fn start_copy(device: &Device) -> Result<Box<dyn FileCopy>> {

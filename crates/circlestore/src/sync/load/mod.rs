@@ -16,6 +16,7 @@
 //! | `download`, `tails` | fetching its chunks, and circles' tails |
 //! | `shortcuts` | the checkpoints by which circles in view follow the store |
 //! | `purges` | purging a large circle |
+//! | `migrating` | running a large migration |
 //! | `last_verdicts` | finishing the load of a circle that the user has been removed from |
 //! | `reloading`, `replacing` | reading the store again from its start, behind the rows in view |
 //! | `failures`, `routes`, `strays` | what to do when a load or its plan fails |
@@ -25,6 +26,7 @@ pub(super) mod download;
 mod failures;
 pub(super) mod last_verdicts;
 pub(super) mod loader;
+pub(super) mod migrating;
 pub(super) mod offer;
 pub(super) mod purges;
 pub(super) mod reloading;

@@ -15,7 +15,7 @@ use circlestore_rows::{Import, ImportStep, Loss};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::size::SizeRule;
+use super::{migrating::HeldMigration, size::SizeRule};
 use crate::{
     Device, Error, Event, Result, Tampering,
     storage::{
@@ -94,6 +94,8 @@ pub(super) struct Outcome {
     /// The checkpoints in the tails that differ from the rows: each one's audience, pin and
     /// publisher. They are reported last, since a staging copy may yet turn out to be damaged.
     pub divergences: Vec<(Audience, Position, DeviceId)>,
+    /// The block after the target, if the load runs the migration that it starts with.
+    pub migration: Option<HeldMigration>,
 }
 
 impl Outcome {
@@ -164,6 +166,17 @@ impl Load {
         load
     }
 
+    /// Has a staging copy run a migration.
+    pub fn of_migration(migration: HeldMigration) -> Self {
+        let mut load = Self::to(migration.after());
+        load.outcome.migration = Some(migration);
+        load
+    }
+
+    pub fn migration(&self) -> Option<&HeldMigration> {
+        self.outcome.migration.as_ref()
+    }
+
     /// Has a staging copy purge and scrub these circles, from which the user has been removed.
     pub fn purging(self, circles: Vec<CircleId>) -> Self {
         Self {
@@ -224,6 +237,9 @@ impl Load {
             self.step_store(batch, place, size_rule)?
         } else if !self.circles.is_empty() {
             self.step_circle(batch, place, size_rule)?
+        } else if let Some(held) = (self.outcome.migration.as_mut()).filter(|it| !it.is_decided()) {
+            self.to_scrub.extend(held.step(batch)?);
+            Step::More
         } else if let Some(circle) = self.to_purge.pop() {
             self.purge(batch, circle, place)?;
             Step::More

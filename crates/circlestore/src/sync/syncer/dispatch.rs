@@ -12,7 +12,10 @@ use crate::{
         batch::Batch,
         copies::hidden_circles,
         inbound::messages::{InboundAction, InboundMessage, Verified},
-        load::{download, last_verdicts, offer, purges, shortcuts, tails},
+        load::{
+            download, last_verdicts, loader, migrating::HeldMigration, offer, purges, shortcuts,
+            tails,
+        },
         losses::following,
         outcomes::{listed_writes, own_writes},
         receive::{blocks, own_receipts, rosters, snapshots, welcome},
@@ -152,6 +155,10 @@ impl Dispatch<'_> {
             || !blocks::has_keys_for(batch, through.position, &writes)?
         {
             return Ok(());
+        }
+        let size_rule = self.parts.loader.size_rule;
+        if let Some(held) = HeldMigration::of_block(batch, size_rule, (after, through), entries)? {
+            return loader::stage_migration(batch, held);
         }
         blocks::fold(batch, (after, through), writes, |batch| {
             self.parts.route_within(self.mode, batch)

@@ -11,7 +11,7 @@ use crate::{
     sync::{batch::Batch, body::PartBody, state::SyncState},
 };
 
-pub(super) fn may_migrate(
+pub(in crate::sync) fn may_migrate(
     sync_state: &SyncState,
     position: Position,
     entry: &VerifiedEntry,
@@ -47,8 +47,48 @@ pub(super) fn migrate(
     migration: &Migration,
     read: Option<&RowsRead>,
 ) -> Result<Option<&'static str>> {
-    late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
-    batch.take_writes_off()?;
+    let error = match batch.migrated.take_if(|it| it.position == position) {
+        Some(verdict) => {
+            late_writes::note_rows_met_by(batch.database, position);
+            verdict.loss
+        }
+        None => {
+            late_writes::prepare_for_migration(batch.database, batch.identity.id(), position)?;
+            batch.take_writes_off()?;
+            run(batch, position, write, migration, read)?
+        }
+    };
+    if let Some(error) = error {
+        let malformed = vec![(Audience::Store, PartBody::Malformed)];
+        let write = batch.sync_state.for_fold(
+            &batch.database.progress().chain,
+            position,
+            entry,
+            write,
+            &malformed,
+        );
+        batch.database.rows_mut().fold(position, &write)?;
+        if migration.terms.is_revised() {
+            batch
+                .database
+                .rows()
+                .losses()
+                .name_lost_migration(position, error)?;
+        }
+    } else {
+        batch.database.rows().originals().keep_original(migration)?;
+    }
+    Ok(error)
+}
+
+/// Decides it on the confirmed rows, and changes only those and the schema. Returns as [`migrate`] does.
+pub(in crate::sync) fn run(
+    batch: &mut Batch<'_>,
+    position: Position,
+    write: &Write,
+    migration: &Migration,
+    read: Option<&RowsRead>,
+) -> Result<Option<&'static str>> {
     let (terms, rows) = (migration.terms, batch.database.rows_mut());
     let head = || {
         let anchors = rows.originals().anchors();
@@ -84,25 +124,5 @@ pub(super) fn migrate(
         })?;
         outcome.err().map(|errors| errors.name())
     };
-    if let Some(error) = error {
-        let malformed = vec![(Audience::Store, PartBody::Malformed)];
-        let write = batch.sync_state.for_fold(
-            &batch.database.progress().chain,
-            position,
-            entry,
-            write,
-            &malformed,
-        );
-        batch.database.rows_mut().fold(position, &write)?;
-        if terms.is_revised() {
-            batch
-                .database
-                .rows()
-                .losses()
-                .name_lost_migration(position, error)?;
-        }
-    } else {
-        batch.database.rows().originals().keep_original(migration)?;
-    }
     Ok(error)
 }

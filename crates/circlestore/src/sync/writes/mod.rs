@@ -13,7 +13,7 @@
 
 pub(super) mod circumstances;
 pub(super) mod folding;
-mod migrations;
+pub(super) mod migrations;
 mod own_entries;
 mod repeats;
 mod sequences;
