@@ -317,11 +317,17 @@ fn last_before_migration<'a>(
     view: &LogView,
     after: Position,
 ) -> Option<Position> {
-    let (state, first) = (&view.state, after.next());
-    let latest = Some(state.latest_migration()).filter(|it| *it > first)?;
-    (records.into_iter().take_while(|it| it.position() <= latest))
-        .find(|it| it.position() > first && state.may_be_a_migration(&it.entry, it.position()))
-        .map(|it| Position(it.position().0 - 1))
+    let latest = Some(view.state.latest_migration()).filter(|it| *it > after)?;
+    let mut records = records.into_iter().take_while(|it| it.position() <= latest);
+    // A page keeps its first record, whatever that is.
+    let mut last = records.next()?.position();
+    for record in records {
+        if (view.state).may_be_a_migration(&record.entry, record.position()) {
+            return Some(last);
+        }
+        last = record.position();
+    }
+    None
 }
 
 /// The furthest that a page with these records may go: to just before the reader's removal from a

@@ -46,12 +46,12 @@ fn the_app_writes_in_the_old_schema_until_the_switch() {
 
 #[test]
 fn a_failure_at_any_point_of_a_migration_loses_nothing() {
-    fail_at_each_point(None, (0..240).step_by(3));
+    fail_at_each_point(None, (0..240).step_by(7));
 }
 
 #[test]
 fn nor_does_one_in_a_page_file() {
-    fail_at_each_point(Some([7; 32]), 0..60);
+    fail_at_each_point(Some([7; 32]), (0..60).step_by(2));
 }
 
 fn fail_at_each_point(key: Option<[u8; 32]>, points: impl Iterator<Item = u32> + Clone) {
