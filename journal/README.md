@@ -121,6 +121,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What a write costs a device](cost-of-a-write.md) | current |
 | [Circles catch up from checkpoints](shortcuts.md) | current |
 | [A load as stages](load-stages.md) | current |
+| [A migration in a staging copy](migrations-in-a-copy.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
 | [Where the time goes when an app opens](opening-timelines.md) | current |

@@ -5,7 +5,7 @@
 //! that the migration's verdict is known, and converts the writes that the app has made meanwhile.
 
 use circlestore_protocol::{
-    Audience, Migration, Position, VerifiedEntry, Write, WriteId, WriteKind,
+    Audience, Migration, Position, Rosters, VerifiedEntry, Write, WriteId, WriteKind,
     message::{Mark, PositionedEntry},
 };
 use circlestore_rows::{NewConflicts, RowsRead};
@@ -68,6 +68,7 @@ impl HeldMigration {
         };
         if !is_ordinary(batch.database, batch.sync_state)?
             || on_hold::is_on_hold(batch)
+            || (batch.sync_state).is_revoked_by(&batch.identity, Rosters::NOW)
             || !needs_a_copy(batch.database, size_rule, Some(&migration.ddl))?
         {
             staging::forget_failed_staging_copies(batch.database.rows().connection())?;

@@ -8,7 +8,7 @@ use super::{on_hold, own_receipts, rosters, unusual};
 use crate::{
     Result,
     sync::{
-        audiences::rereading,
+        audiences::{rereading, transfers},
         batch::Batch,
         copies::new_id,
         inbound::{messages::Verified, verifying},
@@ -98,15 +98,18 @@ pub(in crate::sync) fn has_keys_for(
 
 /// A device that is revoked in the middle of a load can load no more. It connects again, and is
 /// then sent the log up to its revocation, like one that was revoked while it was away.
-pub(in crate::sync) fn pass_over(batch: &mut Batch<'_>, through: Position) {
-    if batch
-        .sync_state
-        .rosters
-        .access(batch.identity.id(), Audience::Store, through)
-        .is_none()
-    {
+pub(in crate::sync) fn pass_over(batch: &mut Batch<'_>, through: Position) -> Result<()> {
+    let (rosters, device) = (&batch.sync_state.rosters, batch.identity.id());
+    // A new device that replays the log can meet a migration long before its own join.
+    let through = through.max(rosters.enrolment(device));
+    if rosters.access(device, Audience::Store, through).is_none() {
         batch.session.end(EndReason::RevokedWhileLoading);
+        // A migration's copy would keep the next session from folding too.
+        if (batch.sync_state.staged.as_ref()).is_some_and(|it| it.is_empty()) {
+            transfers::abandon_staging(batch)?;
+        }
     }
+    Ok(())
 }
 
 /// The data cursor moves by whole blocks, so one that needs a missing key waits whole.

@@ -144,8 +144,7 @@ impl Dispatch<'_> {
     ) -> Result<()> {
         let writes = blocks::check(batch, (after, through), entries)?;
         if self.mode.is_loading() {
-            blocks::pass_over(batch, through.position);
-            return Ok(());
+            return blocks::pass_over(batch, through.position);
         }
         if batch.sync_state.rereading.is_some() {
             return blocks::keep(batch, through, &writes, entries);
