@@ -31,15 +31,27 @@ Staging every migration would be simpler, but would copy the whole file for the 
 
 ## Measured
 
-FIGURES
+`cargo run --release -p circlestore --example migration_wait -- 400000 drop plain` prints the app's longest query and commit. With `in-place` after it, it measures the old way.
+These are single runs on a memory disk, without link-time optimisation, on a machine whose load was about 90. The app made 50 writes a second, which all meet at the switch.
+
+| migration, on 400,000 rows | until it is in view | longest query or commit | peak memory |
+| --- | --- | --- | --- |
+| drop a column | 11.3 s | 157 ms | 88 MB |
+| convert a column, encrypted | 10.9 s | 83 ms | 89 MB |
+| create an index | 2.7 s | 66 ms | 72 MB |
+
+On that machine's shared disk the drop's longest wait was 720 ms, with or without a key.
 
 ## What went wrong
 
 The relay's first cut was at the position before the migration. A page from the engine has only the reader's writes, so it could be left empty, and an empty page meant "nothing up to the head". Devices passed over writes.
 The directed tests had a write before every migration. Of 150 simulated histories, 18 failed. The cut is now after the preceding record.
 
+Five more failed after that. A session that passes over blocks took a device with no access at a block's position for a revoked one. A new device that replays the log has none before its join.
+
 ## What is left
 
+- After a drop, a device that has files looks through its rows for those that are still named. That is part of the switch.
 - The migration is one step of the syncer, which reads no socket meanwhile. A removal is heard of afterwards, as it was before, and a kill starts the migration again.
 - A browser has one thread for queries and syncing, so a copy gains it nothing until the fold's loops can stop between slices.
 - A switch makes a feed's audiences stale, and a consumer would miss the writes that follow. So a device that feeds one migrates in place.

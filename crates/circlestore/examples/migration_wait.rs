@@ -1,6 +1,6 @@
 //! Prints how long an app waits for a query or a commit while its device takes a large table through a migration.
 //!
-//! `cargo run --release -p circlestore --example migration_wait -- [ROWS] [drop|convert|index|add] [plain|encrypted]`
+//! `cargo run --release -p circlestore --example migration_wait -- [ROWS] [drop|convert|index|add] [plain|encrypted] [in-place]`
 //!
 //! The phone is a process of its own, so that its memory can be measured. It checks that every write has arrived.
 
@@ -28,12 +28,20 @@ const FILL: &str = "
     FROM number";
 /// Each migration ends with this, by which the app sees that it has arrived.
 const MARKER: &str = "; CREATE TABLE migrated (id INTEGER PRIMARY KEY)";
-const PAUSE: Duration = Duration::from_millis(20);
+const PAUSE: Duration = Duration::from_millis(10);
+/// Each write that is made meanwhile is converted at the switch, so a rate that no nurse reaches would measure that.
+const PAUSE_BETWEEN_WRITES: Duration = Duration::from_millis(250);
 
 fn main() -> Outcome {
     let arguments = Vec::from_iter(env::args().skip(1));
     let argument = |index: usize, default| arguments.get(index).map_or(default, String::as_str);
-    let options = phone_options(argument(2, "plain"));
+    let mut options = Options {
+        key: (argument(2, "plain") == "encrypted").then(|| [7; 32].into()),
+        ..Options::default()
+    };
+    if argument(3, "") == "in-place" {
+        options.checkpoints.in_place_rows = u64::MAX;
+    }
     if argument(0, "") == "phone" {
         return be_the_phone(Path::new(argument(1, "")), options);
     }
@@ -67,7 +75,7 @@ fn main() -> Outcome {
 
     let mut phone = Command::new(env::current_exe()?)
         .args(["phone".as_ref(), path("ben").as_os_str()])
-        .arg(argument(2, "plain"))
+        .args([argument(2, "plain"), argument(3, "")])
         .stdout(Stdio::piped())
         .spawn()?;
     let mut lines = BufReader::new(phone.stdout.take().ok_or("no pipe")?).lines();
@@ -84,13 +92,6 @@ fn main() -> Outcome {
     }
 }
 
-fn phone_options(kind: &str) -> Options {
-    Options {
-        key: (kind == "encrypted").then(|| [7; 32].into()),
-        ..Options::default()
-    }
-}
-
 fn digests(device: &Device) -> Outcome<Vec<String>> {
     let audiences = device.status()?.audiences.into_values();
     Ok(audiences.map(|it| it.digest.to_string()).collect())
@@ -102,16 +103,17 @@ fn be_the_phone(folder: &Path, options: Options) -> Outcome {
     device.sync(None)?;
     println!("ready");
     let (began, is_over) = (Instant::now(), AtomicBool::new(false));
-    let repeat = |action: &dyn Fn(i64) -> circlestore::Result<()>| -> Outcome<(i64, Duration)> {
-        let (mut count, mut longest) = (0, Duration::ZERO);
-        while !is_over.load(Ordering::SeqCst) {
-            let start = Instant::now();
-            action(count)?;
-            (count, longest) = (count + 1, longest.max(start.elapsed()));
-            thread::sleep(PAUSE);
-        }
-        Ok((count, longest))
-    };
+    let repeat =
+        |action: &dyn Fn(i64) -> circlestore::Result<()>, pause| -> Outcome<(i64, Duration)> {
+            let (mut count, mut longest) = (0, Duration::ZERO);
+            while !is_over.load(Ordering::SeqCst) {
+                let start = Instant::now();
+                action(count)?;
+                (count, longest) = (count + 1, longest.max(start.elapsed()));
+                thread::sleep(pause);
+            }
+            Ok((count, longest))
+        };
     let query = |n: i64| {
         let sql = "SELECT starts FROM visit WHERE patient = 'p' || ?";
         device.query(sql, &[n.into()]).map(drop)
@@ -121,8 +123,8 @@ fn be_the_phone(folder: &Path, options: Options) -> Outcome {
         device.execute(sql, &[n.into()]).map(drop)
     };
     let (queries, commits, took) = thread::scope(|scope| {
-        let queries = scope.spawn(|| repeat(&query));
-        let commits = scope.spawn(|| repeat(&commit));
+        let queries = scope.spawn(|| repeat(&query, PAUSE));
+        let commits = scope.spawn(|| repeat(&commit, PAUSE_BETWEEN_WRITES));
         while device.query("SELECT * FROM migrated", &[]).is_err() {
             thread::sleep(PAUSE);
         }

@@ -320,12 +320,15 @@ fn last_before_migration<'a>(
     let latest = Some(view.state.latest_migration()).filter(|it| *it > after)?;
     let mut records = records.into_iter().take_while(|it| it.position() <= latest);
     // A page keeps its first record, whatever that is.
-    let mut last = records.next()?.position();
+    let mut last = records.next()?;
+    let may_be_one = |it: &Record| view.state.may_be_a_migration(&it.entry, it.position());
     for record in records {
-        if (view.state).may_be_a_migration(&record.entry, record.position()) {
-            return Some(last);
+        // An anchor follows each migration that applies. A run of such writes is from a format without summaries.
+        let is_in_a_run = || last.position().next() == record.position() && may_be_one(last);
+        if may_be_one(record) && !is_in_a_run() {
+            return Some(last.position());
         }
-        last = record.position();
+        last = record;
     }
     None
 }
