@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use circlestore_protocol::{Audience, MigrationTerms, Position};
 use rusqlite::Connection;
 
+use super::queued_migrations::QueuedMigrations;
 use super::{
     budget::{Budget, too_costly},
     strangers::IsAUser,
@@ -16,8 +17,8 @@ use crate::{
     fold::{FoldSavepoint, MigrationBound, StoreEffects, check_value},
     local::stored_rowids,
     schema::{
-        MigrationStep, Rewrite, Rowid, Schema, SchemaChecker, SchemaErrors, Table, TextRules,
-        new_keys, quote, sorting,
+        MigrationStep, Rewrite, Rowid, Schema, SchemaErrors, Table, TextRules, new_keys, quote,
+        sorting,
     },
     state::{
         displaced::as_stored,
@@ -132,28 +133,23 @@ impl Rows {
         ddl: &str,
         position: Position,
     ) -> Result<Schema, SchemaErrors> {
-        // The device's own checker has read the history already, and must not get ahead of it.
-        let mut spare = SchemaChecker::default();
-        let checker = if earlier.is_empty() {
-            &mut self.checker
+        let known = self.queued_migrations.take();
+        let (schema, checker) = if earlier.is_empty() {
+            (self.catalog.schema(), &mut self.checker)
         } else {
-            &mut spare
+            let queued = QueuedMigrations::of(known, &self.catalog, position, earlier);
+            let queued = self.queued_migrations.insert(queued);
+            (&queued.schema, &mut queued.checker)
         };
-        let (mut schema, rules) = (self.catalog.schema().clone(), TextRules::NEWEST);
-        for ddl in earlier {
-            if let Ok((migrated, _)) = schema.migrate_with(checker, ddl, position, rules) {
-                schema = migrated;
-            }
-        }
-        let (migrated, _) = schema.migrate_with(checker, ddl, position, rules)?;
-        migrated.check_continuity(&schema, ddl)?;
+        let (migrated, _) = schema.migrate_with(checker, ddl, position, TextRules::NEWEST)?;
+        migrated.check_continuity(schema, ddl)?;
         migrated.check_loses_no_merge_rule(ddl)?;
-        migrated.check_column_order(&schema, ddl)?;
-        migrated.check_exposes_no_protected_rows(&schema, ddl)?;
-        migrated.check_replaces_no_view(&schema, ddl)?;
-        migrated.check_skips_no_trigger(&schema, ddl)?;
-        migrated.check_counts_on_no_deleted_key(&schema, ddl)?;
-        migrated.check_copies_keep_keys_retired(&schema, ddl)?;
+        migrated.check_column_order(schema, ddl)?;
+        migrated.check_exposes_no_protected_rows(schema, ddl)?;
+        migrated.check_replaces_no_view(schema, ddl)?;
+        migrated.check_skips_no_trigger(schema, ddl)?;
+        migrated.check_counts_on_no_deleted_key(schema, ddl)?;
+        migrated.check_copies_keep_keys_retired(schema, ddl)?;
         Ok(migrated)
     }
 

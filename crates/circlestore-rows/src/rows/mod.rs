@@ -30,6 +30,7 @@ mod local;
 mod migration;
 mod migration_size;
 mod purge;
+mod queued_migrations;
 mod refused_triggers;
 pub(crate) mod rows_read;
 mod scrub;
@@ -56,6 +57,7 @@ pub struct Rows {
     /// How many rows the connection had changed when its transaction began, until the schema changes.
     changes_at_begin: Option<u64>,
     checker: SchemaChecker,
+    queued_migrations: Option<queued_migrations::QueuedMigrations>,
     /// The migrations that have been stopped for their cost, each as a hash of it and of the store
     /// that it met.
     abandoned_migrations: BTreeSet<[u8; 32]>,
@@ -95,6 +97,7 @@ impl Rows {
             schema_version: None,
             changes_at_begin: None,
             checker: SchemaChecker::default(),
+            queued_migrations: None,
             abandoned_migrations: BTreeSet::new(),
             digests: Digests::default(),
             changes: Changes::default(),

@@ -291,3 +291,25 @@ fn a_migration_exposes_no_more_protected_rows_than_its_schema_did() {
         );
     }
 }
+
+#[test]
+fn a_preview_follows_the_queue_and_the_schema_as_they_are_now() {
+    fn fits(device: &mut Device, queue: &[&str], ddl: &str) -> bool {
+        let queue = Vec::from_iter(queue.iter().map(|it| it.to_string()));
+        let position = device.position.next();
+        device.rows.preview_migration(&queue, ddl, position).is_ok()
+    }
+    let mut device = Device::new("CREATE TABLE other (id TEXT PRIMARY KEY)", &[]);
+    let [a, b] = [
+        "CREATE TABLE a (id TEXT PRIMARY KEY)",
+        "CREATE TABLE b (id TEXT PRIMARY KEY)",
+    ];
+    let alter = "ALTER TABLE b ADD COLUMN x";
+    assert!(!fits(&mut device, &[a], alter));
+    assert!(fits(&mut device, &[a, b], alter));
+    assert!(fits(&mut device, &[a, b], alter));
+    assert!(!fits(&mut device, &[a, b, alter], alter));
+    assert!(!fits(&mut device, &[a], alter));
+    device.migrate(b);
+    assert!(fits(&mut device, &[a], alter));
+}
