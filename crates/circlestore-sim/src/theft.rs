@@ -154,6 +154,8 @@ impl World {
         } else {
             Vec::new()
         };
+        let (greeted_at, is_revoked) =
+            (self.phones[phone].app.greeted_at, device.status()?.revoked);
         let is_lost = |audience: &Audience| {
             let members = &self.checker.members;
             let has_left = members.lost_since(device.id(), *audience, 0)
@@ -161,11 +163,9 @@ impl World {
             has_left
                 && !held.contains(audience)
                 && in_use.iter().all(|(it, ..)| it != audience)
-                && !(self.checker).may_keep_keys(
-                    device.id(),
-                    *audience,
-                    self.phones[phone].app.greeted_at,
-                )
+                && !(self.checker).may_keep_keys(device.id(), *audience, greeted_at)
+                // A revocation that it has yet to be sent cannot have ended a wait that began before.
+                && (is_revoked || !(self.checker).may_keep_keys_unrevoked(device.id(), *audience, greeted_at))
         };
         for ((audience, epoch), key) in self.checker.keys.iter().filter(|((it, _), _)| is_lost(it))
         {

@@ -95,6 +95,10 @@ impl SandboxState {
         self.rowids.take()
     }
 
+    pub(crate) fn keep_rowids(&mut self, rowids: WantedRowids) {
+        self.rowids.add(rowids);
+    }
+
     /// Changes which rowids are kept, and returns the earlier choice.
     pub(crate) fn replace_rowids(&mut self, rowids: LocalRowids) -> LocalRowids {
         std::mem::replace(&mut self.rowids, rowids)

@@ -10,14 +10,14 @@ use std::collections::BTreeMap;
 use rusqlite::Connection;
 
 use super::{
-    LocalTables, Touches,
+    LocalTables, Touches, WantedRowids,
     search::{self, IndexedColumns},
     tables::LocalTable,
 };
 use crate::{
-    Error, Result,
+    Error, Result, Value,
     schema::quote,
-    state,
+    state::{self, tables::Tables},
     value::{Row, pack},
 };
 
@@ -32,22 +32,43 @@ pub(crate) struct LocalEdits(BTreeMap<String, LocalTable>);
 /// The database that a staging copy was made from.
 #[derive(Clone, Copy)]
 pub(crate) struct OriginalDatabase<'a> {
-    connection: &'a Connection,
+    tables: Tables<'a>,
     local_tables: &'a LocalTables,
     local_edits: &'a LocalEdits,
 }
 
 impl<'a> OriginalDatabase<'a> {
     pub(crate) fn new(
-        connection: &'a Connection,
+        tables: Tables<'a>,
         local_tables: &'a LocalTables,
         local_edits: &'a LocalEdits,
     ) -> Self {
         Self {
-            connection,
+            tables,
             local_tables,
             local_edits,
         }
+    }
+
+    /// The noted tables whose rows the switch copies. Of a synced table it takes only the rowids.
+    fn carried(self) -> impl Iterator<Item = (&'a String, &'a LocalTable)> {
+        let synced = &self.tables.catalog().schema().tables;
+        let noted = self.local_edits.0.iter();
+        noted.filter(move |(name, _)| synced.iter().all(|it| it.name != **name))
+    }
+
+    /// The rowids that it has given to synced rows since it was copied.
+    pub(crate) fn new_rowids(self) -> Result<WantedRowids> {
+        let (tables, mut rowids) = (self.tables, WantedRowids::default());
+        let synced = tables.catalog().schema().tables.iter();
+        for table in synced.filter(|it| self.local_edits.0.contains_key(&it.name)) {
+            for key in edited_keys(tables.connection(), &table.name)? {
+                if let [Value::Integer(rowid)] = key[..] {
+                    rowids.read_at(tables, table, rowid)?;
+                }
+            }
+        }
+        Ok(rowids)
     }
 }
 
@@ -141,10 +162,10 @@ pub(crate) fn repeat_edits_of(
     local_tables: &LocalTables,
     original: OriginalDatabase<'_>,
 ) -> Result<bool> {
-    let from = original.connection;
+    let from = original.tables.connection();
     stop_noting_edits(connection)?;
     let has_new_tables = copy_changed_local_tables(connection, local_tables, original)?;
-    for (name, table) in &original.local_edits.0 {
+    for (name, table) in original.carried() {
         table.copy_rows(from, connection, edited_keys(from, name)?)?;
     }
     copy_local_indexes(connection, from)?;
@@ -158,12 +179,12 @@ pub(crate) fn check_unedited_rows(
     original: OriginalDatabase<'_>,
     name: &str,
 ) -> Result<()> {
-    let Some(table) = original.local_edits.0.get(name) else {
+    let Some((_, table)) = original.carried().find(|it| it.0 == name) else {
         return Ok(());
     };
-    let keys = edited_keys(original.connection, name)?;
+    let keys = edited_keys(original.tables.connection(), name)?;
     let here = table.hashes_except(connection, &keys)?;
-    if here == table.hashes_except(original.connection, &keys)? {
+    if here == table.hashes_except(original.tables.connection(), &keys)? {
         Ok(())
     } else {
         Err(Error::Damaged("staging copy"))
@@ -178,7 +199,7 @@ fn copy_changed_local_tables(
     original: OriginalDatabase<'_>,
 ) -> Result<bool> {
     let is_changed = |name: &&str| !original.local_edits.0.contains_key(*name);
-    let (from, mut has_any) = (original.connection, false);
+    let (from, mut has_any) = (original.tables.connection(), false);
     for name in local_tables.names().filter(is_changed) {
         state::run(connection, &format!("DROP TABLE {}", quote(name)))?;
         has_any = true;

@@ -11,8 +11,8 @@ use rusqlite::hooks::PreUpdateCase;
 use super::touches::KeyShape;
 use crate::{
     Result, Value,
-    schema::{Rowid, Schema, Table, TableId},
-    state::tables::{Tables, primary_key},
+    schema::{Rowid, Schema, Table, TableId, quote},
+    state::tables::{Tables, primary_key, read_row},
     value::{Row, pack},
 };
 
@@ -81,6 +81,18 @@ impl WantedRowids {
             if let Some(rowid) = tables.rowid(tables.statements(table), key.iter())? {
                 self.0.insert(packed(table.id, &key), rowid);
             }
+        }
+        Ok(())
+    }
+
+    /// Adds the row that has this rowid now, if there is one.
+    pub(crate) fn read_at(&mut self, tables: Tables<'_>, table: &Table, rowid: i64) -> Result<()> {
+        let key = (table.primary_key.iter()).map(|it| quote(&table.columns[it.column].name));
+        let (key, name) = (Vec::from_iter(key).join(", "), quote(&table.name));
+        let select = format!("SELECT {key} FROM {name} WHERE _rowid_ = ?");
+        let mut select = tables.connection().prepare_cached(&select)?;
+        if let Some(key) = select.query_and_then([rowid], read_row)?.next() {
+            self.0.insert(packed(table.id, &key?), rowid);
         }
         Ok(())
     }

@@ -1,5 +1,7 @@
 //! The ways in to [the change feed](crate::state::feed).
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::Audience;
 use rusqlite::TransactionState;
 
@@ -54,6 +56,12 @@ impl Rows {
     /// Whether a consumer gets the store's writes one by one, and would miss those that a load passes over.
     pub fn is_store_fed(&self) -> Result<bool> {
         Ok(self.fold.feed.has_consumers() && Feed::any_follows_the_store(self.tables())?)
+    }
+
+    /// Consumers get a replacement for each audience that a staging copy changes. Until this is called with `None`, that
+    /// holds only for these audiences, since the original has recorded the same changes in the others.
+    pub fn replace_for_feeds_only(&mut self, audiences: Option<BTreeSet<Audience>>) {
+        self.fold.feed.only_replaced = audiences;
     }
 
     /// Erases what consumers have yet to acknowledge of an audience that the device has lost.

@@ -11,6 +11,7 @@ use crate::{
         edits::{self, LocalEdits, OriginalDatabase},
     },
     nesting::screen,
+    schema::Rowid,
 };
 
 impl Rows {
@@ -130,6 +131,20 @@ impl Rows {
         self.fold.feed.end_staging(&self.connection)
     }
 
+    /// The synced tables whose rows each device numbers by itself.
+    pub fn tables_with_own_rowids(&self) -> Vec<String> {
+        let tables = self.catalog.schema().tables.iter();
+        let numbered = tables.filter(|it| it.rowid == Rowid::Local);
+        numbered.map(|it| it.name.clone()).collect()
+    }
+
+    /// Has the commit give rows the rowids that the app has seen in `original`, in those of these tables whose edits are noted.
+    pub fn keep_rowids_of(&mut self, original: &Self) -> Result<()> {
+        let rowids = original.as_original().new_rowids()?;
+        self.sandbox.state().keep_rowids(rowids);
+        Ok(())
+    }
+
     /// Checks that a table here has the rows that it has in `original`, as far as the switch will
     /// not copy them again. Any table passes whose edits are not being noted.
     pub fn check_unedited_rows(&self, original: &Self, name: &str) -> Result<()> {
@@ -137,6 +152,6 @@ impl Rows {
     }
 
     fn as_original(&self) -> OriginalDatabase<'_> {
-        OriginalDatabase::new(&self.connection, &self.local_tables, &self.local_edits)
+        OriginalDatabase::new(self.tables(), &self.local_tables, &self.local_edits)
     }
 }

@@ -4,14 +4,17 @@
 //! b-tree, old copies of the cells that it moved stay in the unused middle of pages that live on.
 //! So the tables that held the rows are written again, onto clean pages.
 
-use circlestore_protocol::Audience;
-use rusqlite::{OptionalExtension, config::DbConfig};
+use circlestore_protocol::{Audience, CircleId};
+use rusqlite::{OptionalExtension, Params, config::DbConfig};
 
 use crate::{
     Result, Rows,
     local::search,
     schema::{Table, quote},
-    state::{deletions, digest, feed, tables::stored_columns},
+    state::{
+        deletions, digest, feed,
+        tables::{in_audience, stored_columns},
+    },
 };
 
 /// This crate's tables that can hold a circle's values.
@@ -27,6 +30,9 @@ const OWN: [&str; 10] = [
     "circlestore__dictionaries",
     "circlestore__versions",
 ];
+
+/// Zeroing a free page writes it twice.
+const ROWS_FOR_A_FREE_PAGE: u64 = 2;
 
 /// A migration may rename the table before it is scrubbed.
 fn lasting_name(table: &Table) -> String {
@@ -56,18 +62,38 @@ impl Rows {
             .collect()
     }
 
-    /// How many rows a scrub would write again after the purge of a circle, or delete in that purge.
-    /// It stops counting at `limit`.
-    pub fn count_rows_with_audiences(&self, limit: u64) -> Result<u64> {
+    /// How many rows the purge of these circles would delete from the app's tables. It stops counting at `limit`.
+    pub fn count_rows_in(&self, circles: &[CircleId], limit: u64) -> Result<u64> {
         let (tables, mut count) = (self.catalog.schema().tables.iter(), 0);
         for table in tables.filter(|table| table.audience.is_some()) {
-            let name = quote(&table.name);
-            let sql = format!("SELECT count(*) FROM (SELECT 1 FROM {name} LIMIT ?)");
-            let room = i64::try_from(limit - count).unwrap_or(i64::MAX);
-            let rows: i64 = self.connection.query_one(&sql, [room], |row| row.get(0))?;
-            count += rows.cast_unsigned();
+            let rows = format!("{} WHERE {}", quote(&table.name), in_audience(table));
+            for circle in circles {
+                count += self.count_rows(&rows, [circle.to_string()], limit - count)?;
+            }
         }
         Ok(count)
+    }
+
+    /// What it costs to scrub these tables and the free pages, as a number of rows. It stops counting at about `limit`.
+    pub fn cost_of_scrubbing(&self, tables: &[String], limit: u64) -> Result<u64> {
+        let free = (self.connection).pragma_query_value(None, "freelist_count", |row| row.get(0));
+        let mut cost = free.map(|pages: u32| u64::from(pages) * ROWS_FOR_A_FREE_PAGE)?;
+        // A search index costs about what its table does.
+        for table in tables.iter().filter(|it| !self.searches.has(it)) {
+            let mut synced = self.catalog.schema().tables.iter();
+            let name = (synced.find(|it| lasting_name(it) == *table)).map_or(table, |it| &it.name);
+            cost += self.count_rows(&quote(name), [], limit.saturating_sub(cost))?;
+        }
+        Ok(cost)
+    }
+
+    fn count_rows(&self, rows: &str, parameters: impl Params, limit: u64) -> Result<u64> {
+        let limit = i64::try_from(limit).unwrap_or(i64::MAX);
+        let sql = format!("SELECT count(*) FROM (SELECT 1 FROM {rows} LIMIT {limit})");
+        let count: i64 = self
+            .connection
+            .query_one(&sql, parameters, |row| row.get(0))?;
+        Ok(count.cast_unsigned())
     }
 
     /// The tables that may have held what the open transaction has erased since the last call,

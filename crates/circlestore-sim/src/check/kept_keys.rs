@@ -37,8 +37,22 @@ impl Checker {
                     // No device shows which circles a paper key had, and ending one's own waits for a retention.
                     || self.members.paper_keys_ended_at.contains(&revoked_at));
         }
-        lost_at(audience)
-            .is_some_and(|at| !self.stayed_with_the_keys(audience, at) && awaits(audience, at))
+        self.may_keep_keys_unrevoked(device, audience, greeted_at)
+    }
+
+    /// The same for a device that knows of no revocation of its own.
+    pub fn may_keep_keys_unrevoked(
+        &self,
+        device: DeviceId,
+        circle: Audience,
+        greeted_at: u64,
+    ) -> bool {
+        let last = self.members.periods_of(device, circle).last();
+        last.map(|it| it.end)
+            .filter(|it| *it != STILL)
+            .is_some_and(|at| {
+                !self.stayed_with_the_keys(circle, at) && !self.are_shown(circle, at, greeted_at)
+            })
     }
 
     fn changes(&self) -> impl Iterator<Item = (u64, DeviceId, &RosterChange)> {

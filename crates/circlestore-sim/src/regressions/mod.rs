@@ -9,6 +9,7 @@ mod copies;
 mod imports;
 mod lanes;
 mod loads;
+mod long_work;
 mod migrations;
 mod overtaken_writes;
 mod pockets;

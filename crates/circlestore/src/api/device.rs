@@ -214,14 +214,25 @@ impl Device {
 
     /// As [`traces::wipe_traces`]. A failure, as of a full disk, must not stop syncing, so the app only
     /// hears of it.
-    pub(crate) fn wipe_traces(&self) -> bool {
-        let outcome = traces::wipe_traces(self.database(), || self.wait_for_log());
+    pub(crate) fn wipe_traces_within(&self, most_rows: &traces::RowLimit) -> traces::Wiped {
+        let outcome = traces::wipe_traces(self.database(), most_rows, || self.wait_for_log());
         outcome.unwrap_or_else(|error| {
             if !busy::was_given_up(&error) {
                 self.announce(self.lock(), [Event::Trouble(error.into())]);
             }
-            false
+            traces::Wiped::NotYet
         })
+    }
+
+    /// The same, however large the tables are. Returns whether that is all done.
+    #[cfg(feature = "native")]
+    pub(crate) fn wipe_traces(&self) -> bool {
+        self.wipe_traces_within(&|_| Ok(u64::MAX)) == traces::Wiped::All
+    }
+
+    /// Whether it may start threads of its own. A browser has none, and a simulation must not depend on their timing.
+    pub(crate) fn has_threads(&self) -> bool {
+        self.0.host.get().is_some()
     }
 
     /// Returns once no other thread is moving the write-ahead log into the database.

@@ -47,6 +47,11 @@ pub(crate) fn shrink_some(database: &mut LockedDatabase) -> Result<bool> {
     })
 }
 
+/// Gives all of them back at once, which only a staging copy has the time for.
+pub(crate) fn give_back_all(connection: &Connection) -> Result<()> {
+    (connection.select("PRAGMA incremental_vacuum", [], |_| Ok(()))).map(drop)
+}
+
 fn count(connection: &Connection, pragma: &str) -> Result<i64> {
     let counts: Vec<i64> = connection.select(&format!("PRAGMA {pragma}"), [], |row| row.get(0))?;
     Ok(counts.into_iter().sum())

@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     CACHE_KIB, Database, Durability, FileCopy, LockedDatabase, SharedDatabase, Sql, in_use, traces,
 };
-use crate::{AudienceState, Result};
+use crate::{AudienceState, Error, Result};
 
 const RECORD: &str = "staging copy";
 const FAILED_SWITCHES: &str = "failed switches";
@@ -29,6 +29,11 @@ const FAILED_SWITCHES: &str = "failed switches";
 /// its last commit. The database in use has the record too, with no hash.
 const CHECKSUM: &str = "checksum of the staging copy";
 const FAILURES: &str = "failed staging copies";
+
+/// The record which says that the copy is to fold the blocks that are folded here meanwhile.
+const FOLLOWING: &str = "staging copy follows";
+/// Stands for the audience of those blocks, in the table of tails.
+pub(crate) const KEPT_BLOCKS: &str = "kept blocks";
 
 /// A load reads these from the database in use, and deletes its own rows of them in the copy.
 const DOWNLOADS: [&str; 2] = ["circlestore__chunks", "circlestore__tails"];
@@ -53,7 +58,7 @@ pub(crate) enum PageUse {
 #[derive(Default, Serialize, Deserialize)]
 struct StagingRecord {
     is_copied: bool,
-    /// What has been scrubbed here, or was about to be, since the copy was made.
+    /// What has come to be owed here since the copy was made.
     scrub_again: BTreeSet<String>,
 }
 
@@ -85,26 +90,46 @@ pub(crate) fn forget_failed_staging_copies(connection: &Connection) -> Result<()
     connection.forget(FAILURES)
 }
 
+/// Says that the next staging copy follows the log.
+pub(crate) fn begin_following(database: &Database) -> Result<()> {
+    database.put(FOLLOWING, &())
+}
+
+pub(crate) fn is_following(database: &Database) -> Result<bool> {
+    Ok(database.get::<()>(FOLLOWING)?.is_some())
+}
+
+pub(crate) fn delete_kept_blocks(database: &Database) -> Result<()> {
+    let delete = "DELETE FROM circlestore__tails WHERE audience = ?";
+    database.run(delete, [KEPT_BLOCKS]).map(drop)
+}
+
+pub(crate) fn damaged() -> Error {
+    circlestore_rows::Error::Damaged("staging copy").into()
+}
+
 /// Prepares for a new staging copy, in place of any earlier one. The transaction must be
 /// durable, and [`start_copy`] follows it.
 pub(crate) fn begin_staging(database: &mut Database) -> Result<()> {
-    let record = StagingRecord {
-        is_copied: false,
-        scrub_again: traces::tables_owed(database.connection())?,
-    };
-    database.put(RECORD, &record)?;
+    database.put(RECORD, &StagingRecord::default())?;
     if !database.files()?.finds_all_damage() {
         database.put(CHECKSUM, &None::<Hash>)?;
     }
     require_no_later_device(database)?;
     in_use::claim_copy(database.connection(), database.number)?;
-    Ok(database.rows.start_noting_edits(&carried_tables()?)?)
+    let mut tables = carried_tables()?;
+    if is_following(database)? {
+        tables.extend(database.rows.tables_with_own_rowids());
+    }
+    Ok(database.rows.start_noting_edits(&tables)?)
 }
 
 /// Gives the staging copy up. [`remove_unused_files`] follows the commit.
 pub(crate) fn end_staging(database: &mut Database) -> Result<()> {
     database.forget(RECORD)?;
     database.forget(CHECKSUM)?;
+    database.forget(FOLLOWING)?;
+    delete_kept_blocks(database)?;
     set_cache(database, CACHE_KIB)?;
     Ok(database.rows.stop_noting_edits()?)
 }
@@ -135,9 +160,7 @@ pub(crate) fn save_checksum(copy: &mut Database, load: &impl Serialize) -> Resul
 /// Comes before a load goes on in a copy that has been left on disk.
 pub(crate) fn verify_checksum(copy: &mut Database, load: &impl Serialize) -> Result<()> {
     copy.read(|copy| match copy.get::<Option<Hash>>(CHECKSUM)?.flatten() {
-        Some(saved) if saved != checksum(copy, load)? => {
-            Err(circlestore_rows::Error::Damaged("staging copy").into())
-        }
+        Some(saved) if saved != checksum(copy, load)? => Err(damaged()),
         Some(_) | None => Ok(()),
     })
 }
@@ -193,7 +216,7 @@ pub(crate) fn check_table(
     // SQLite's check reads the whole table, which can take longer than an app is left to run.
     let is_left_to_files = shared.lock().files()?.finds_all_damage();
     if !is_left_to_files && !database.rows.is_table_sound(name)? {
-        return Err(circlestore_rows::Error::Damaged("staging copy").into());
+        return Err(damaged());
     }
     let compare =
         |original: &mut Database| Ok(database.rows.check_unedited_rows(&original.rows, name)?);
@@ -238,11 +261,11 @@ pub(crate) fn switch_to<T>(
         let record: StagingRecord = database.get(RECORD)?.unwrap_or_default();
         database.forget(RECORD)?;
         database.forget(CHECKSUM)?;
+        database.forget(FOLLOWING)?;
         in_use::note_no_copy(database.connection())?;
-        if !record.scrub_again.is_empty() {
-            traces::owe_scrubbing(database, record.scrub_again.into_iter().collect())?;
-        }
+        traces::owe_only(database, record.scrub_again)?;
         let value = work(database)?;
+        database.rows.keep_rowids_of(&copy.rows)?;
         database.rows.set_staging_copy(false)?;
         Ok(value)
     });
@@ -350,7 +373,7 @@ pub(crate) fn check_staging_copy(
         audiences.extend(ready.map(|(circle, ..)| circle).chain([Audience::Store]));
         for audience in audiences {
             if copy.rows.recompute_digest(audience)? != copy.rows.digest(audience)? {
-                return Err(circlestore_rows::Error::Damaged("staging copy").into());
+                return Err(damaged());
             }
         }
         Ok(())

@@ -4,6 +4,9 @@
 //! are to be scrubbed. That follows one table to a transaction, and the WAL goes last, so a crash
 //! at any point only puts the rest off. In files that overwrite nothing, [a merge](super::merges)
 //! goes last instead.
+//!
+//! Large tables are left for a staging copy, since writing one again would hold up the app. Every staging copy scrubs what was
+//! owed when it was made.
 
 use std::collections::BTreeSet;
 
@@ -37,6 +40,20 @@ const OWN: [&str; 13] = [
     "_users",
 ];
 
+/// How far [`wipe_traces`] has got.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Wiped {
+    /// At most a merge is left.
+    All,
+    /// A reader or a failure was in the way.
+    NotYet,
+    /// The rest is for a staging copy.
+    AllButLargeTables,
+}
+
+/// Tells how many synced rows may be written again in place.
+pub(crate) type RowLimit = dyn Fn(&Database) -> Result<u64> + Send;
+
 /// Follows a purge, in its transaction.
 pub(crate) fn note_purge(
     database: &mut Database,
@@ -47,18 +64,6 @@ pub(crate) fn note_purge(
     database.rows.hide_from_feeds(audience)?;
     file_store::purging::note_purge(database, audience)?;
     owe_scrubbing(database, database.rows.tables_to_scrub(audience))
-}
-
-/// The same, for a circle whose synced rows were purged and scrubbed in the staging copy.
-pub(crate) fn note_purge_after_staging(
-    database: &mut Database,
-    device: DeviceId,
-    circle: Audience,
-) -> Result<()> {
-    forget_own_content(database, device, circle)?;
-    database.rows.hide_from_feeds(circle)?;
-    file_store::purging::note_purge(database, circle)?;
-    owe(database, database.rows.local_tables_to_scrub())
 }
 
 /// Replaces the device's seed with its public keys. With the seed, any wrap that was ever made
@@ -120,20 +125,47 @@ pub(crate) fn note_scrub_in_staging_copy(database: &mut Database) -> Result<()> 
     Ok(())
 }
 
+/// Part of a switch. The copy has scrubbed all that was owed, but for these tables.
+pub(super) fn owe_only(database: &mut Database, tables: BTreeSet<String>) -> Result<()> {
+    if owes_tables(database)? {
+        database.put(OWED, &BTreeSet::<String>::new())?;
+    }
+    if tables.is_empty() {
+        return Ok(());
+    }
+    owe_scrubbing(database, tables.into_iter().collect())
+}
+
+/// Those of the `owed` tables that are left for a staging copy.
+fn large_tables(database: &Database, owed: &[String], most_rows: &RowLimit) -> Result<Vec<String>> {
+    let synced = database.rows.synced_tables_to_scrub(Audience::Store);
+    let mut synced = Vec::from_iter(synced.into_iter().filter(|it| owed.contains(it)));
+    // A revoked device is about to stop syncing.
+    if synced.is_empty() || database.progress.revoked {
+        return Ok(Vec::new());
+    }
+    let limit = most_rows(database)?;
+    if limit == u64::MAX || database.rows.cost_of_scrubbing(&synced, limit + 1)? <= limit {
+        return Ok(Vec::new());
+    }
+    synced.push(FREE_PAGES.into());
+    Ok(synced)
+}
+
 /// Whether any table is waiting to be scrubbed.
 pub(crate) fn owes_tables(database: &Database) -> Result<bool> {
     Ok(!tables_owed(database.connection())?.is_empty())
 }
 
-pub(super) fn tables_owed(connection: &Connection) -> Result<BTreeSet<String>> {
+pub(crate) fn tables_owed(connection: &Connection) -> Result<BTreeSet<String>> {
     Ok(connection.get(OWED)?.unwrap_or_default())
 }
 
 fn owe(database: &mut Database, more: Vec<String>) -> Result<()> {
-    let mut tables = tables_owed(database.connection())?;
-    tables.extend(more);
+    let mut tables = BTreeSet::from_iter(more);
     tables.extend(OWN.map(|name| format!("circlestore{name}")));
     staging::note_scrub(database.connection(), &tables)?;
+    tables.extend(tables_owed(database.connection())?);
     database.put(OWED, &tables)
 }
 
@@ -234,11 +266,15 @@ pub(super) fn forget_old_versions_owed(database: &mut Database) -> Result<()> {
         .map(drop)
 }
 
-/// Does what purges have left owing, and returns whether that is all done but for a merge. A step
+/// Does what purges have left owing, as far as `most_rows` allows. A step
 /// that fails holds up no other. It is left for the next call, and the first such error is returned.
 ///
 /// `wait_for_log` returns once no other thread is moving the write-ahead log into the file.
-pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> Result<bool> {
+pub(crate) fn wipe_traces(
+    shared: &SharedDatabase,
+    most_rows: &RowLimit,
+    wait_for_log: impl Fn(),
+) -> Result<Wiped> {
     let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
     // This comes first, since it makes room for the rest.
     outcome = outcome.and(file_store::room::free_erased(shared, &wait_for_log));
@@ -248,18 +284,23 @@ pub(crate) fn wipe_traces(shared: &SharedDatabase, wait_for_log: impl Fn()) -> R
         let Some(tables) = database.get::<Vec<String>>(OWED)? else {
             break;
         };
-        if let Some(table) = tables.into_iter().rfind(|it| !failed.contains(it)) {
+        let large = large_tables(&database, &tables, most_rows)?;
+        let is_due = |it: &String| !failed.contains(it) && !large.contains(it);
+        if let Some(table) = tables.into_iter().rfind(is_due) {
             if let Err(error) = scrub(&mut database, &table) {
                 outcome = outcome.and(Err(error));
                 failed.insert(table);
             }
+        } else if !large.is_empty() {
+            return outcome.map(|()| Wiped::AllButLargeTables);
         } else if database.is_append_only() {
             break;
         } else {
             outcome.and(empty_wal(&mut database, &wait_for_log))?;
-            return Ok(database.get::<Vec<String>>(OWED)?.is_none());
+            let is_done = database.get::<Vec<String>>(OWED)?.is_none();
+            return Ok(if is_done { Wiped::All } else { Wiped::NotYet });
         }
     }
     outcome?;
-    merges::merge_if_revoked(shared).map(|()| true)
+    merges::merge_if_revoked(shared).map(|()| Wiped::All)
 }

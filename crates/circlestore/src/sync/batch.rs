@@ -54,8 +54,6 @@ pub(in crate::sync) struct Unsaved {
     pub held: BTreeSet<CircleId>,
     pub transfers: BTreeSet<Audience>,
     pub purged: BTreeSet<Audience>,
-    /// Those of them whose synced rows a staging copy has scrubbed already.
-    pub scrubbed: BTreeSet<Audience>,
     pub has_unused_files: bool,
     /// A store that has resumed has had roster changes, or a doubt has ended.
     pub has_resumes: bool,

@@ -104,5 +104,6 @@ fn a_circle_that_is_left_goes_all_at_once_and_leaves_no_trace_in_any_file() {
         }
     });
     assert_eq!((medications(&ben), has_trace()), (SHOWN, false));
-    assert_eq!(agency.databases("Ben"), [before + 1]);
+    // One staging copy has deleted the rows, and another has scrubbed the table.
+    assert_eq!(agency.databases("Ben"), [before + 2]);
 }

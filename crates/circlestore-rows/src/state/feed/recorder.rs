@@ -1,5 +1,7 @@
 //! Following every change to confirmed rows, for the consumers. Without any, it runs no statement.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, Position};
 use rusqlite::Connection;
 
@@ -21,6 +23,8 @@ pub(crate) struct FeedRecorder {
     mode: Mode,
     schema: Option<DescribedSchema>,
     unsaved: Option<Unsaved>,
+    /// While a staging copy folds writes that the original has recorded: the audiences that the original lacks.
+    pub(crate) only_replaced: Option<BTreeSet<Audience>>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -118,6 +122,7 @@ impl FeedRecorder {
         audience: Audience,
     ) -> Result<()> {
         if let Mode::Staging(last) = &mut self.mode
+            && (self.only_replaced.as_ref()).is_none_or(|it| it.contains(&audience))
             && last.replace(audience) != Some(audience)
         {
             let insert = "INSERT OR IGNORE INTO circlestore__feed_staged VALUES (?)";

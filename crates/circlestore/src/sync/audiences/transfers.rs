@@ -88,11 +88,14 @@ pub(in crate::sync) fn abandon_staging(batch: &mut Batch<'_>) -> Result<()> {
     };
     tracing::info!("the staging copy is given up");
     batch.database.forget(STAGED_LOAD)?;
+    let was_followed = std::mem::take(&mut batch.sync_state.is_followed);
     staging::end_staging(batch.database)?;
     batch.unsaved.has_unused_files = true;
     batch.sync_state.applied.clear();
+    let is_folding =
+        was_followed && batch.session.delivered() == batch.database.progress().data.position;
     // Only a load of the store can go on in a session whose blocks are passed over.
-    if !audiences.contains(&Audience::Store) {
+    if !is_folding && !audiences.contains(&Audience::Store) {
         batch.session.end(EndReason::StagingCopyAbandoned);
     }
     Ok(())

@@ -3,7 +3,7 @@
 
 use circlestore_protocol::{Audience, CircleId, Position};
 
-use super::work::Outcome;
+use super::{kept_blocks, outcome::Outcome};
 use crate::{
     AudienceState, Error, Event, Result,
     storage::{Sql, staging, traces},
@@ -48,17 +48,8 @@ pub(super) fn arrive(batch: &mut Batch<'_>, outcome: Outcome) -> Result<()> {
     }
     for &circle in &outcome.purged {
         circles::purge(batch, circle)?;
-        batch.unsaved.scrubbed.insert(circle.into());
     }
-    // A staging copy knows nothing of a circle that the app has created since it was made.
-    for (circle, held) in &batch.sync_state.held {
-        if held.load.is_none() && held.since > outcome.target {
-            batch
-                .database
-                .rows_mut()
-                .track((*circle).into(), held.since)?;
-        }
-    }
+    kept_blocks::track_created_circles(batch, outcome.target)?;
     for circle in joined {
         show(batch, circle, outcome.target)?;
     }

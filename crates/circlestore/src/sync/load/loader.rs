@@ -2,7 +2,8 @@
 //!
 //! A small load is one transaction in the database in use. A large one would hold up the app, so it
 //! runs in a staging copy, a step for each poll, while chunks go on arriving and the app's writes go
-//! on being committed and sent. Meanwhile the device passes over the relay's blocks, so the
+//! on being committed and sent. While circles are joined, the device goes on folding blocks, and the copy
+//! [folds them again](super::kept_blocks). During any other load it passes over them, so the
 //! confirmed rows that the copy was made from do not move. Whatever else would change them, as a
 //! purge does, gives the copy up. The downloads are not in the copy, and outlast that.
 
@@ -12,6 +13,7 @@ use circlestore_protocol::{Audience, CircleId, Position};
 
 use super::{
     arrival,
+    chores::ChoreThread,
     download::Downloads,
     failures::{self, CopyProblem, LoadFailure},
     migrating::{self, HeldMigration},
@@ -22,7 +24,10 @@ use super::{
 };
 use crate::{
     Device, Error, FileCopy, Result,
-    storage::{Database, Durability, Sql, lost_changes, rebase, staging},
+    storage::{
+        Database, Durability, Sql, lost_changes, rebase,
+        staging::{self, damaged},
+    },
     sync::{
         audiences::transfers, batch::Batch, replica::Replica, session::phase::EndReason,
         signal::Signal, state::STAGED_LOAD,
@@ -55,6 +60,8 @@ enum LoadState {
     Copying(Box<dyn FileCopy>),
     /// The load is running in the copy.
     Loading(Box<StagingCopy>),
+    /// Another thread has the copy, for one long step.
+    Busy(ChoreThread),
     /// The load is done, in a copy that an earlier run left on disk. These tables are unchecked.
     Checking(Box<StagingCopy>, Vec<String>),
     /// The copy is complete and durable, and waits to be switched in.
@@ -109,14 +116,16 @@ impl Loader {
                     self.state = LoadState::Closed;
                 }
             }
-            LoadState::Closed | LoadState::Checking(..) | LoadState::Ready(_) => {}
+            LoadState::Closed
+            | LoadState::Busy(_)
+            | LoadState::Checking(..)
+            | LoadState::Ready(_) => {}
         }
     }
 
     /// Takes the next step of the load that has a staging copy, or else begins the store's, once the `survey` is over.
     ///
-    /// The session's blocks must be waiting, and its rosters complete: a load ends by purging the circles whose removal it
-    /// has passed.
+    /// The session's rosters must be complete: a load ends by purging the circles whose removal it has passed.
     pub fn poll(
         &mut self,
         replica: &mut Replica,
@@ -141,6 +150,7 @@ impl Loader {
             LoadState::Closed
             | LoadState::Copying(_)
             | LoadState::Loading(_)
+            | LoadState::Busy(_)
             | LoadState::Checking(..) => Ok(None),
         }
     }
@@ -200,18 +210,27 @@ impl Loader {
             }
             return Ok(());
         }
-        stage(
-            replica,
-            &Load::of_circles(&replica.sync_state, &large, cursor).purging(left),
-        )
+        let load = Load::of_circles(&replica.sync_state, &large, cursor);
+        match left.is_empty() {
+            true => stage_following(replica, &load),
+            false => stage(replica, &load.purging(left)),
+        }
+    }
+
+    /// Has a staging copy scrub the tables that are too large to be scrubbed in place. It is a load that brings nothing in.
+    pub fn begin_scrub(&self, replica: &mut Replica) -> Result<()> {
+        let (cursor, _) = cursor_and_limit(replica, self.size_rule)?;
+        stage_following(replica, &Load::of_circles(&replica.sync_state, &[], cursor))
     }
 
     /// Puts a load in view: by the switch, or for a small load of the store by running it.
     pub fn complete(&mut self, replica: &mut Replica, now_ms: u64) -> Result<()> {
         while let LoadState::Loading(copy) = &mut self.state {
-            match copy.step(replica, &self.downloads, self.size_rule, now_ms) {
+            let step = copy.step(replica, &self.downloads, self.size_rule, now_ms);
+            let chore = (copy.chore.take()).map_or(Ok(()), |it| copy.do_chore(it, &replica.device));
+            match chore.map_err(LoadFailure::from).and(step) {
                 Ok(Step::More) => {}
-                Ok(Step::Waiting) => return Ok(()),
+                Ok(Step::Waiting | Step::Tidying) => return Ok(()),
                 Ok(Step::Done) => break,
                 Err(failure) => {
                     self.state = LoadState::Closed;
@@ -221,7 +240,10 @@ impl Loader {
         }
         match std::mem::take(&mut self.state) {
             LoadState::Ready(copy) | LoadState::Loading(copy) => self.switch(replica, *copy),
-            LoadState::Closed | LoadState::Copying(_) | LoadState::Checking(..) => {
+            LoadState::Closed
+            | LoadState::Copying(_)
+            | LoadState::Busy(_)
+            | LoadState::Checking(..) => {
                 let (cursor, _) = cursor_and_limit(replica, self.size_rule)?;
                 let transfer = replica.sync_state.transfer_of(Audience::Store)?;
                 let (load, size) = (
@@ -314,7 +336,14 @@ impl Loader {
             }
             LoadState::Loading(mut copy) => {
                 match copy.step(replica, &self.downloads, self.size_rule, now_ms)? {
-                    Step::More => LoadState::Loading(copy),
+                    Step::More | Step::Tidying => match copy.chore.take() {
+                        Some(chore) => LoadState::Busy(ChoreThread::start(
+                            copy,
+                            chore,
+                            replica.device.clone(),
+                        )?),
+                        None => LoadState::Loading(copy),
+                    },
                     Step::Waiting => return Ok(LoadState::Loading(copy)),
                     Step::Done if copy.is_resumed => {
                         let tables = staging::table_names(copy.database.connection())?;
@@ -323,6 +352,13 @@ impl Loader {
                     Step::Done => LoadState::Ready(copy),
                 }
             }
+            LoadState::Busy(mut thread) => match thread.poll()? {
+                Some(copy) => LoadState::Loading(copy),
+                None => {
+                    replica.session.wake_by(now_ms + ChoreThread::LOOK_EVERY_MS);
+                    return Ok(LoadState::Busy(thread));
+                }
+            },
             LoadState::Checking(mut copy, mut tables) => match tables.pop() {
                 Some(table) => {
                     staging::check_table(&mut copy.database, &table, replica.device.database())?;
@@ -331,7 +367,9 @@ impl Loader {
                 None => {
                     let (loaded, shared) = (copy.load.audiences(), replica.device.database());
                     staging::check_staging_copy(&mut copy.database, loaded, shared)?;
-                    LoadState::Ready(copy)
+                    // The database in use may have folded more blocks meanwhile.
+                    copy.is_resumed = false;
+                    LoadState::Loading(copy)
                 }
             },
             LoadState::Ready(copy) => LoadState::Ready(copy),
@@ -346,8 +384,20 @@ impl Loader {
         let switched = replica.switch_to(database, |batch| {
             batch.database.forget(STAGED_LOAD)?;
             batch.sync_state.staged = None;
+            batch.sync_state.is_followed = false;
+            batch.sync_state.scrubs_cut_short = 0;
             rebase::note_writes_are_off(batch.database);
             staging_copy::copy_formats(batch)?;
+            // An export's place in the record of changed keys means nothing in another database.
+            let held = batch.sync_state.held.keys().map(|it| Audience::from(*it));
+            for audience in held.chain([Audience::Store]) {
+                let news = [
+                    Signal::RowsLeftView,
+                    Signal::CheckpointMayBeDue,
+                    Signal::VouchMayBeDue,
+                ];
+                batch.signals.extend(news.map(|it| it(audience)));
+            }
             arrival::arrive(batch, load.into_outcome())
         });
         switched.unwrap_or_else(|error| {
@@ -364,7 +414,7 @@ impl Loader {
     /// Follows a failed commit of downloads. They share their room with the staging copy, so either may be the one
     /// that meets its end.
     pub fn follow_failed_commit(&mut self, replica: &mut Replica, error: Error) -> Result<()> {
-        let is_loading = matches!(self.state, LoadState::Loading(_));
+        let is_loading = matches!(self.state, LoadState::Loading(_) | LoadState::Busy(_));
         if !is_loading || !matches!(CopyProblem::of(&error), Some(CopyProblem::NoRoom)) {
             return Err(error);
         }
@@ -415,7 +465,9 @@ fn run_in_place(
                     return Err(circlestore_rows::Error::RolledBack.into());
                 }
                 Step::More => {}
-                Step::Waiting => return Err(circlestore_rows::Error::Damaged("download").into()),
+                Step::Waiting | Step::Tidying => {
+                    return Err(circlestore_rows::Error::Damaged("download").into());
+                }
                 Step::Done => return arrival::arrive(batch, load.into_outcome()),
             }
         }
@@ -443,7 +495,7 @@ fn stage_store(replica: &mut Replica, cursor: Position) -> Result<()> {
     stage(replica, &load)
 }
 
-/// Records that a load is to run in a staging copy. The next poll starts to make that.
+/// Records that a load is to run in a staging copy, for which the blocks wait. The next poll starts to make that.
 fn stage(replica: &mut Replica, load: &Load) -> Result<()> {
     replica.transact(|batch| stage_in(batch, load))
 }
@@ -457,7 +509,7 @@ pub(in crate::sync) fn stage_migration(batch: &mut Batch<'_>, held: HeldMigratio
 fn give_up_outdated_migration(replica: &mut Replica) -> Result<bool> {
     let sync_state = &replica.sync_state;
     // A migration uses no audience's downloads.
-    if sync_state.staged.as_ref().is_some_and(|it| !it.is_empty()) {
+    if sync_state.is_followed || sync_state.staged.as_ref().is_some_and(|it| !it.is_empty()) {
         return Ok(false);
     }
     let is_next = replica.device.lock().read(|database| {
@@ -472,14 +524,26 @@ fn give_up_outdated_migration(replica: &mut Replica) -> Result<bool> {
 }
 
 fn stage_in(batch: &mut Batch<'_>, load: &Load) -> Result<()> {
+    batch.signals.push(Signal::BlocksMustWait);
+    record_staging(batch, load)
+}
+
+/// As [`stage`], for a copy that follows the log.
+fn stage_following(replica: &mut Replica, load: &Load) -> Result<()> {
+    replica.transact(|batch| {
+        batch.sync_state.is_followed = true;
+        staging::begin_following(batch.database)?;
+        record_staging(batch, load)
+    })
+}
+
+fn record_staging(batch: &mut Batch<'_>, load: &Load) -> Result<()> {
     tracing::info!(
         audiences = load.audiences().len(),
         "a load needs a staging copy"
     );
-    batch.database.put(STAGED_LOAD, load)?;
     batch.sync_state.staged = Some(load.audiences().clone());
-    batch.signals.push(Signal::BlocksMustWait);
-    Ok(())
+    batch.database.put(STAGED_LOAD, load)
 }
 
 fn start_copy(device: &Device) -> Result<Box<dyn FileCopy>> {
@@ -490,10 +554,6 @@ fn start_copy(device: &Device) -> Result<Box<dyn FileCopy>> {
         .write(Durability::Durable, staging::begin_staging)?;
     staging::remove_staging_copy(device.database())?;
     staging::start_copy(&device.lock())
-}
-
-fn damaged() -> Error {
-    circlestore_rows::Error::Damaged("staging copy").into()
 }
 
 fn cursor_and_limit(replica: &Replica, rule: SizeRule) -> Result<(Position, u64)> {

@@ -14,7 +14,11 @@ use serde::{Deserialize, Serialize};
 use super::size::SizeRule;
 use crate::{
     Error, Event, Result,
-    storage::{Database, Durability, lost_changes, staging, traces},
+    storage::{
+        Database, Durability, lost_changes,
+        staging::{self, damaged},
+        traces,
+    },
     sync::{
         batch::{Batch, MigrationVerdict},
         body::PartBody,
@@ -232,8 +236,4 @@ fn is_ordinary(database: &Database, sync_state: &SyncState) -> Result<bool> {
 fn losses(sync_state: &SyncState) -> usize {
     let rosters = &sync_state.rosters;
     rosters.resumes(Audience::Store).len() + rosters.restarts().all().len()
-}
-
-fn damaged() -> Error {
-    circlestore_rows::Error::Damaged("staging copy").into()
 }

@@ -11,7 +11,9 @@
 //! | `loader` | when a load runs, and the states that a staging copy goes through |
 //! | `size` | the rule |
 //! | `staging_copy` | running a load in short steps |
-//! | `work`, `arrival` | the steps of a load, and its last, which are the same wherever they run |
+//! | `chores` | the few steps that are long, on another thread |
+//! | `kept_blocks` | folding blocks again in a staging copy, so that the rows in view need not wait for it |
+//! | `work`, `outcome`, `arrival` | the steps of a load, what they find, and its last step, which are the same wherever they run |
 //! | `offer` | checking the load plan that a relay offers |
 //! | `download`, `tails` | fetching its chunks, and circles' tails |
 //! | `shortcuts` | the checkpoints by which circles in view follow the store |
@@ -22,12 +24,15 @@
 //! | `failures`, `routes`, `strays` | what to do when a load or its plan fails |
 
 mod arrival;
+mod chores;
 pub(super) mod download;
 mod failures;
+pub(super) mod kept_blocks;
 pub(super) mod last_verdicts;
 pub(super) mod loader;
 pub(super) mod migrating;
 pub(super) mod offer;
+mod outcome;
 pub(super) mod purges;
 pub(super) mod reloading;
 pub(super) mod replacing;

@@ -6,7 +6,7 @@ use super::size::SizeRule;
 use crate::{
     Result,
     storage::missing_authors,
-    sync::{batch::Batch, signal::Signal, state::transfer::ROWS_IN_ORDER_FOR_A_CHANGE},
+    sync::{batch::Batch, signal::Signal},
 };
 
 /// Holds back the block that ends at `through`, if it removes the user from circles that are
@@ -38,9 +38,8 @@ pub(in crate::sync) fn hold_block_for_purge(
         }
     }
 
-    let limit = size_rule.limit(batch.database)?;
-    let limit = limit.saturating_mul(ROWS_IN_ORDER_FOR_A_CHANGE);
-    if limit == u64::MAX || batch.database.rows().count_rows_with_audiences(limit + 1)? <= limit {
+    let limit = size_rule.rows_to_erase_in_place(batch.database)?;
+    if limit == u64::MAX || batch.database.rows().count_rows_in(&left, limit + 1)? <= limit {
         return Ok(false);
     }
     batch.signals.push(Signal::PurgeDue(left));

@@ -61,7 +61,7 @@ fn replace_rows(replica: &mut Replica, size_rule: SizeRule, shown: Position) -> 
                 importing = load.importing();
                 match load.step(batch, Place::InPlace, size_rule)? {
                     Step::More => {}
-                    Step::Waiting => {
+                    Step::Waiting | Step::Tidying => {
                         return Err(circlestore_rows::Error::Damaged("download").into());
                     }
                     Step::Done => break,

@@ -10,6 +10,7 @@
 use crate::{
     CheckpointRules, Result,
     storage::{Database, Sql, staging},
+    sync::state::transfer::ROWS_IN_ORDER_FOR_A_CHANGE,
 };
 
 /// A row that is changed in place dirties about three pages, each of which is written twice. So a
@@ -19,6 +20,8 @@ const PAGES_FOR_A_ROW: u64 = 10;
 const PAGES_FOR_A_ROW_OFF_SCREEN: u64 = 2;
 /// A short load takes well under a second.
 const BRIEF_LOADS_IN_A_SHORT_ONE: u64 = 16;
+/// Where a copy costs much, the app waits for a purge or a scrub of so many brief loads: about a tenth of a second.
+const BRIEF_LOADS_IN_AN_ERASURE: u64 = 4;
 /// After so many staging copies have been damaged or have filled the disk, the next load runs in
 /// place. That needs less room, and finds out whether the original is damaged too.
 const MOST_FAILURES: u8 = 2;
@@ -27,17 +30,14 @@ const MOST_FAILURES: u8 = 2;
 pub(in crate::sync) struct SizeRule {
     /// As [`crate::CheckpointRules::in_place_rows`].
     least: u64,
-    pages_for_a_row: u64,
+    is_on_screen: bool,
 }
 
 impl SizeRule {
     pub fn new(rules: &CheckpointRules, is_on_screen: bool) -> Self {
         Self {
             least: rules.in_place_rows,
-            pages_for_a_row: match is_on_screen {
-                true => PAGES_FOR_A_ROW,
-                false => PAGES_FOR_A_ROW_OFF_SCREEN,
-            },
+            is_on_screen,
         }
     }
 
@@ -60,8 +60,21 @@ impl SizeRule {
     pub fn limit(self, database: &Database) -> Result<u64> {
         let may_stage = staging::failed_staging_copies(database.connection())? < MOST_FAILURES;
         let pages = staging::pages_in_a_copy(database)?.filter(|_| may_stage);
-        Ok(pages.map_or(u64::MAX, |pages| {
-            self.least.max(pages / self.pages_for_a_row)
-        }))
+        let pages_for_a_row = match self.is_on_screen {
+            true => PAGES_FOR_A_ROW,
+            false => PAGES_FOR_A_ROW_OFF_SCREEN,
+        };
+        Ok(pages.map_or(u64::MAX, |pages| self.least.max(pages / pages_for_a_row)))
+    }
+
+    /// The most rows that a purge deletes in place, or a scrub writes again. Neither can make way for a commit.
+    pub fn rows_to_erase_in_place(self, database: &Database) -> Result<u64> {
+        let changes = match self.limit(database)? {
+            limit if limit < u64::MAX && self.is_on_screen => {
+                limit.min(self.least.saturating_mul(BRIEF_LOADS_IN_AN_ERASURE))
+            }
+            limit => limit,
+        };
+        Ok(changes.saturating_mul(ROWS_IN_ORDER_FOR_A_CHANGE))
     }
 }

@@ -23,6 +23,17 @@ const COMMIT_EVERY_MS: u64 = 4_000;
 /// So many steps are each committed at once. The commits then thin out.
 const EARLY_STEPS: u64 = 16;
 
+/// A step that cannot be cut short, and needs nothing but the copy.
+#[derive(Clone, Copy)]
+pub(super) enum Chore {
+    /// Purging a circle, or scrubbing a table.
+    Tidy,
+    TidyAndCommit,
+    Commit,
+    /// A commit that leaves the switch nothing to sync but its own few pages.
+    Settle,
+}
+
 pub(super) struct StagingCopy {
     pub database: Database,
     pub load: Load,
@@ -33,6 +44,10 @@ pub(super) struct StagingCopy {
     page_use: Option<PageUse>,
     /// Whether it has been left on disk by an earlier run, and so must be checked before the switch.
     pub is_resumed: bool,
+    /// Whether the bulk of its work is in its file.
+    is_settled: bool,
+    /// What another thread must do before its next step.
+    pub chore: Option<Chore>,
 }
 
 impl StagingCopy {
@@ -45,6 +60,13 @@ impl StagingCopy {
             return Ok(None);
         };
         staging::verify_checksum(&mut database, &load)?;
+        // A power cut can take back blocks that the copy has folded.
+        let is_ahead = |it: &mut Database| {
+            Ok(staging::is_following(it)? && it.progress().data.position < load.target())
+        };
+        if device.lock().read(is_ahead)? {
+            return Ok(None);
+        }
         Ok(Some(Self {
             database,
             load,
@@ -52,6 +74,8 @@ impl StagingCopy {
             steps: 0,
             page_use: None,
             is_resumed,
+            is_settled: false,
+            chore: None,
         }))
     }
 
@@ -90,17 +114,52 @@ impl StagingCopy {
             Step::Done if store.is_some_and(|it| !it.gaps.are_filled()) => Step::Waiting,
             other => other,
         };
-        if step == Step::Done {
-            self.finish()?;
-        } else if let Some(due_ms) = self.open_since_ms.map(|since| since + COMMIT_EVERY_MS) {
-            // The first commits come sooner, so that even the shortest visits add up.
-            if now_ms >= due_ms || self.steps <= EARLY_STEPS || self.steps.is_power_of_two() {
-                self.commit()?;
-            } else {
-                replica.session.wake_by(due_ms);
+        let is_followed = replica.sync_state.is_followed;
+        let (chore, step) = match step {
+            Step::Tidying if self.is_commit_due(replica, now_ms) => {
+                (Chore::TidyAndCommit, Step::More)
             }
+            Step::Tidying => (Chore::Tidy, Step::More),
+            // More blocks may come meanwhile. No block can come between the second such step and the switch.
+            Step::Done if is_followed && !self.is_settled => (Chore::Settle, Step::More),
+            Step::Done => return Ok(self.settle().map(|()| step)?),
+            Step::More | Step::Waiting if self.is_commit_due(replica, now_ms) => {
+                (Chore::Commit, step)
+            }
+            Step::More | Step::Waiting => return Ok(step),
+        };
+        // A commit is worth another thread only while there are blocks to fold.
+        if replica.device.has_threads()
+            && (is_followed || matches!(chore, Chore::Tidy | Chore::TidyAndCommit))
+        {
+            self.chore = Some(chore);
+            return Ok(Step::More);
         }
+        self.do_chore(chore, &replica.device)?;
         Ok(step)
+    }
+
+    pub fn do_chore(&mut self, chore: Chore, device: &Device) -> Result<()> {
+        match chore {
+            Chore::Tidy => self.load.tidy(&mut self.database, device),
+            Chore::TidyAndCommit => {
+                (self.do_chore(Chore::Tidy, device)).and_then(|()| self.commit())
+            }
+            Chore::Commit => self.commit(),
+            Chore::Settle => self.settle(),
+        }
+    }
+
+    fn is_commit_due(&self, replica: &mut Replica, now_ms: u64) -> bool {
+        let Some(due_ms) = self.open_since_ms.map(|since| since + COMMIT_EVERY_MS) else {
+            return false;
+        };
+        // The first commits come sooner, so that even the shortest visits add up.
+        let is_due = now_ms >= due_ms || self.steps <= EARLY_STEPS || self.steps.is_power_of_two();
+        if !is_due {
+            replica.session.wake_by(due_ms);
+        }
+        is_due
     }
 
     fn work(&mut self, replica: &mut Replica, size_rule: SizeRule, now_ms: u64) -> Result<Step> {
@@ -135,8 +194,9 @@ impl StagingCopy {
     }
 
     /// Leaves the switch nothing to sync but its own few pages.
-    fn finish(&mut self) -> Result<()> {
+    fn settle(&mut self) -> Result<()> {
         self.commit()?;
+        self.is_settled = true;
         self.database
             .connection()
             .execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;

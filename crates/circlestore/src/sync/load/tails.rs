@@ -186,6 +186,7 @@ pub(in crate::sync) fn extend_tail(
     let (audience, cursor) = (circle.into(), batch.database.progress().data.position);
     let transfer = batch.sync_state.transfers.get(&audience);
     let can_go_on = transfer.is_none_or(|transfer| transfer.is_downloaded())
+        && batch.sync_state.staged.is_none()
         && batch.database.progress().missing.is_none()
         && batch.sync_state.holds_at(&batch.identity, circle, cursor);
     let load = batch.sync_state.load_of(circle);

@@ -8,25 +8,29 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use circlestore_protocol::{
-    Audience, CircleId, Denial, DeviceId, Migration, Position, VerifiedEntry, WriteId,
-    codec::decode, map_batches_on_a_few_cores, message::PositionedEntry,
+    Audience, CircleId, Denial, Migration, Position, VerifiedEntry, codec::decode,
+    map_batches_on_a_few_cores, message::PositionedEntry,
 };
-use circlestore_rows::{Import, ImportStep, Loss};
+use circlestore_rows::{Import, ImportStep};
 use rusqlite::{Connection, OptionalExtension};
 use serde::{Deserialize, Serialize};
 
-use super::{migrating::HeldMigration, size::SizeRule};
+use super::{
+    kept_blocks::{self, KeptBlock, Level},
+    migrating::HeldMigration,
+    outcome::{Outcome, exchange_held},
+    size::SizeRule,
+};
 use crate::{
-    Device, Error, Event, Result, Tampering,
+    Device, Result, Tampering,
     storage::{
-        Database, Sql, lost_changes, missing_authors, rebase,
+        Database, Sql, free_pages, lost_changes, missing_authors, rebase,
         staging::{self, PageUse},
         traces,
     },
     sync::{
         batch::Batch,
         body::PartBody,
-        outcomes::own_ids,
         receive::unusual,
         signal::Signal,
         state::{
@@ -40,6 +44,9 @@ use crate::{
 
 /// A joined circle with more writes than this to fold comes back to the same pages often.
 const LONG_TAIL: u64 = 50_000;
+
+/// While blocks go on being folded, a step of a load folds about so many writes.
+const WRITES_IN_A_STEP: usize = 256;
 
 /// Where a load runs.
 #[derive(Clone, Copy)]
@@ -56,6 +63,8 @@ pub(super) enum Step {
     More,
     /// It cannot until another chunk or page has been downloaded.
     Waiting,
+    /// It cannot until [`Load::tidy`] has been called. Only a staging copy has such work.
+    Tidying,
     /// Only [`Load::into_outcome`] is left.
     Done,
 }
@@ -73,47 +82,6 @@ pub(in crate::sync) struct Load {
     /// The tables that a staging copy has yet to scrub.
     to_scrub: BTreeSet<String>,
     outcome: Outcome,
-}
-
-/// What a load has done to the rows, for the rest of the device to follow.
-#[derive(Default, Serialize, Deserialize)]
-pub(super) struct Outcome {
-    pub target: Position,
-    pub has_store: bool,
-    /// The circles that are at the target, as they are to be held.
-    pub level: Vec<(CircleId, CircleState)>,
-    /// The circles that were too far behind, for a replay or for the store's new reference history.
-    /// Their rows are gone.
-    pub too_old: Vec<CircleId>,
-    /// The circles that the user has left, and whose rows have been purged and scrubbed.
-    pub purged: Vec<CircleId>,
-    /// Whether a staging copy has scrubbed anything.
-    pub has_scrubbed: bool,
-    /// This device's writes in the tails.
-    pub verdicts: Vec<(WriteId, Option<Loss>)>,
-    /// The checkpoints in the tails that differ from the rows: each one's audience, pin and
-    /// publisher. They are reported last, since a staging copy may yet turn out to be damaged.
-    pub divergences: Vec<(Audience, Position, DeviceId)>,
-    /// The block after the target, if the load runs the migration that it starts with.
-    pub migration: Option<HeldMigration>,
-}
-
-impl Outcome {
-    fn hold_back_divergences(&mut self, events: &mut Vec<Event>) {
-        events.retain(|event| {
-            if let Event::Trouble(error) = event
-                && let Error::Diverged {
-                    audience,
-                    position,
-                    publisher,
-                } = **error
-            {
-                self.divergences.push((audience, position, publisher));
-                return false;
-            }
-            true
-        });
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -177,7 +145,7 @@ impl Load {
         self.outcome.migration.as_ref()
     }
 
-    /// Has a staging copy purge and scrub these circles, from which the user has been removed.
+    /// Has a staging copy purge these circles, from which the user has been removed.
     pub fn purging(self, circles: Vec<CircleId>) -> Self {
         Self {
             to_purge: circles,
@@ -187,6 +155,10 @@ impl Load {
 
     pub fn audiences(&self) -> &BTreeSet<Audience> {
         &self.audiences
+    }
+
+    pub fn target(&self) -> Position {
+        self.outcome.target
     }
 
     /// The audience whose checkpoints it is importing.
@@ -240,16 +212,12 @@ impl Load {
         } else if let Some(held) = (self.outcome.migration.as_mut()).filter(|it| !it.is_decided()) {
             self.to_scrub.extend(held.step(batch)?);
             Step::More
-        } else if let Some(circle) = self.to_purge.pop() {
-            self.purge(batch, circle, place)?;
-            Step::More
-        } else if let Some(table) = self.to_scrub.pop_first() {
-            batch.database.rows_mut().scrub(&table)?;
-            if self.to_scrub.is_empty() {
-                traces::zero_free_pages(batch.database.connection())?;
-                self.outcome.has_scrubbed = true;
-            }
-            Step::More
+        } else if !self.to_purge.is_empty() || !self.to_scrub.is_empty() {
+            Step::Tidying
+        } else if let Place::StagingCopy(device) = place
+            && batch.sync_state.is_followed
+        {
+            self.follow(batch, device)?
         } else {
             Step::Done
         };
@@ -259,6 +227,23 @@ impl Load {
                 .extend(batch.database.rows_mut().take_erased_tables());
         }
         Ok(step)
+    }
+
+    /// Purges one circle or scrubs one table in a staging copy, which takes as long as that is large.
+    pub fn tidy(&mut self, copy: &mut Database, device: &Device) -> Result<()> {
+        if let Some(circle) = self.to_purge.pop() {
+            return self.purge(copy, circle, device);
+        }
+        if let Some(table) = self.to_scrub.pop_first() {
+            copy.rows_mut().scrub(&table)?;
+        }
+        if self.to_scrub.is_empty() {
+            // A page that is cut off the file need not be zeroed.
+            free_pages::give_back_all(copy.connection())?;
+            traces::zero_free_pages(copy.connection())?;
+            self.outcome.has_scrubbed = true;
+        }
+        Ok(())
     }
 
     fn to(target: Position) -> Self {
@@ -285,7 +270,7 @@ impl Load {
         });
     }
 
-    fn begin(&self, batch: &mut Batch<'_>, place: Place<'_>) -> Result<()> {
+    fn begin(&mut self, batch: &mut Batch<'_>, place: Place<'_>) -> Result<()> {
         // A staging copy puts them back only at the switch.
         batch.take_writes_off()?;
         if let Place::StagingCopy(_) = place {
@@ -295,8 +280,32 @@ impl Load {
             for audience in &self.audiences {
                 staging::delete_downloads(batch.database.connection(), *audience)?;
             }
+            staging::delete_kept_blocks(batch.database)?;
+            (self.to_scrub).extend(traces::tables_owed(batch.database.connection())?);
+            // Blocks may have been folded before the copy was made.
+            self.outcome.target =
+                (self.outcome.target).max(batch.database.progress().data.position);
         }
         Ok(())
+    }
+
+    /// Folds some of the blocks that the database in use has folded since it was copied.
+    fn follow(&mut self, batch: &mut Batch<'_>, device: &Device) -> Result<Step> {
+        let (outcome, mut writes) = (&mut self.outcome, 0);
+        loop {
+            let next = KeptBlock::after(device.lock().connection(), outcome.target)?;
+            let Some(block) = next else { break };
+            if writes >= WRITES_IN_A_STEP {
+                return Ok(Step::More);
+            }
+            writes += block.entries.len();
+            kept_blocks::fold_again(batch, block, outcome)?;
+            outcome.hold_back_divergences(&mut batch.events);
+        }
+        let level = device.lock().read(|it| Level::of(it, batch.sync_state))?;
+        kept_blocks::track_created_circles(batch, outcome.target)?;
+        outcome.target = level.position;
+        level.bring(batch.database).map(|()| Step::Done)
     }
 
     fn step_store(
@@ -384,6 +393,16 @@ impl Load {
                     circle.into()
                 };
                 let mut page = place.read_page(rows.connection(), owner, circle, *folded)?;
+                if let Place::StagingCopy(device) = place
+                    && page.is_empty()
+                {
+                    page = kept_blocks::rest_of_tail(
+                        device,
+                        batch.sync_state,
+                        circle,
+                        (*folded, outcome.target),
+                    )?;
+                }
                 // A staging copy may change only what a load changes.
                 if let Place::InPlace = place
                     && let Some(bound) = lost_changes::bound(batch.database, circle.into())?
@@ -393,6 +412,9 @@ impl Load {
                         compare_held_rows(batch, circle, *folded, bound.min(outcome.target))?;
                         return Ok(Step::More);
                     }
+                }
+                if batch.sync_state.is_followed {
+                    page.truncate(WRITES_IN_A_STEP);
                 }
                 if let Some(last) = page.last() {
                     *folded = last.position;
@@ -410,11 +432,9 @@ impl Load {
         Ok(Step::More)
     }
 
-    /// Purges a circle ahead of the switch, which then finds no rows to delete.
-    fn purge(&mut self, batch: &mut Batch<'_>, circle: CircleId, place: Place<'_>) -> Result<()> {
-        let Place::StagingCopy(device) = place else {
-            return Ok(());
-        };
+    /// Purges a circle ahead of the switch, which then finds no rows to delete. Its traces are scrubbed after the switch,
+    /// since the blocks need not wait for that.
+    fn purge(&mut self, copy: &mut Database, circle: CircleId, device: &Device) -> Result<()> {
         // The verdicts on the device's last writes there may have to be read from its rows, so such
         // a circle is left for the switch to purge. No write that is made from now on can be saved.
         if device.lock().read(|database| {
@@ -425,10 +445,7 @@ impl Load {
             return Ok(());
         }
 
-        let rows = batch.database.rows_mut();
-        rows.purge(circle)?;
-        self.to_scrub
-            .extend(rows.synced_tables_to_scrub(circle.into()));
+        copy.rows_mut().purge(circle)?;
         self.outcome.purged.push(circle);
         Ok(())
     }
@@ -444,23 +461,17 @@ impl CircleWork {
         let page = unseal_page(batch.sync_state, self.circle, page);
         // The checks and the witnessing that live writes get work on the circle as the device holds
         // it. So the load's own copy stands in for that, during this page alone.
-        self.exchange_held(batch.sync_state);
+        exchange_held(batch.sync_state, self.circle, &mut self.held);
         let mut store = StoreState::MayHaveChanged;
         let circumstances = unusual::of_tail(batch.sync_state);
         let folded = page.into_iter().try_for_each(|unsealed| {
             self.fold(batch, &*circumstances, unsealed?, &mut store, outcome)
         });
-        self.exchange_held(batch.sync_state);
+        exchange_held(batch.sync_state, self.circle, &mut self.held);
         if self.held.load.as_ref().is_some_and(|load| load.is_surveyed) {
             report_applied(batch, self.circle.into(), self.applied);
         }
         folded
-    }
-
-    fn exchange_held(&mut self, sync_state: &mut SyncState) {
-        if let Some(held) = sync_state.held.get_mut(&self.circle) {
-            std::mem::swap(held, &mut self.held);
-        }
     }
 
     /// Notes the verdict if the write is this device's own.
@@ -504,13 +515,7 @@ impl CircleWork {
             StoreState::Unchanged => rows.fold_next_lagging(circle, position, &write)?,
         };
         circumstances.note_verdicts(batch, (position, entry), (&write, &verdicts))?;
-        let id = entry.first_id();
-        // A queued write that another device gives back may have parts that are yet to come.
-        let is_whole =
-            entry.sequence_proof().is_some() || batch.database.outbox().item(id).is_none();
-        if is_whole && own_ids::is_own(batch.database, &batch.identity, entry.actor(), id) {
-            outcome.verdicts.push((id, verdicts.loss()));
-        }
+        outcome.note_verdict(batch, entry, verdicts.loss());
         Ok(())
     }
 }

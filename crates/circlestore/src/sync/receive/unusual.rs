@@ -18,14 +18,26 @@ use crate::{
 /// Chooses the circumstances of a block. No write can change them.
 pub(super) fn of_block(batch: &Batch<'_>) -> Result<Box<dyn Circumstances>> {
     let compare_after = lost_changes::bound(batch.database, Audience::Store)?;
-    let is_held_back = batch.sync_state.withheld.is_some() || on_hold::is_on_hold(batch);
-    Ok(match compare_after.is_some() || is_held_back {
+    Ok(match compare_after.is_some() || is_held_back(batch) {
         true => Box::new(Unusual { compare_after }),
         false => of_tail(batch.sync_state),
     })
 }
 
-/// The same for a page of a circle's writes, which a hold does not concern.
+/// Whether [`of_block`] would choose the ordinary ones.
+pub(in crate::sync) fn is_ordinary(batch: &Batch<'_>) -> Result<bool> {
+    Ok(
+        lost_changes::bound(batch.database, Audience::Store)?.is_none()
+            && !is_held_back(batch)
+            && !batch.sync_state.recovery.awaits_writes(),
+    )
+}
+
+fn is_held_back(batch: &Batch<'_>) -> bool {
+    batch.sync_state.withheld.is_some() || on_hold::is_on_hold(batch)
+}
+
+/// Chooses them for a page of a circle's writes, which a hold does not concern.
 pub(in crate::sync) fn of_tail(sync_state: &SyncState) -> Box<dyn Circumstances> {
     match sync_state.recovery.awaits_writes() {
         true => Box::new(Unusual {

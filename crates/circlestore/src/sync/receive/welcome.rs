@@ -105,8 +105,8 @@ fn open(batch: &mut Batch<'_>, head: Mark, is_loading: bool) -> Result<()> {
     batch.session.note_welcomed_at(head.position);
     keys::drop_released_keys(batch)?;
     ending::heed_revocation_at_welcome(batch, head.position)?;
-    // A circle's load has a staging copy of the rows as they are, so they must stay so.
-    let staged = batch.sync_state.staged.as_ref();
+    // A staging copy that does not follow the log has the rows as they are, so they must stay so.
+    let staged = (batch.sync_state.staged.as_ref()).filter(|_| !batch.sync_state.is_followed);
     if is_loading || staged.is_some_and(|it| !it.contains(&Audience::Store)) {
         batch.signals.push(Signal::BlocksMustWait);
         ending::purge_if_revoked(batch, head.position)?;

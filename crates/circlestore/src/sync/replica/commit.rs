@@ -39,24 +39,25 @@ pub(super) fn finish(batch: &mut Batch<'_>, upkeep: &mut Upkeep) -> Result<Vec<E
     follow_rosters_for_files(batch)?;
     rebase::put_writes_back(batch.database, batch.identity.id())?;
     for audience in &batch.unsaved.purged {
-        if batch.unsaved.scrubbed.contains(audience) {
-            traces::note_purge_after_staging(batch.database, batch.identity.id(), *audience)?;
-        } else {
-            traces::note_purge(batch.database, batch.identity.id(), *audience)?;
-        }
+        traces::note_purge(batch.database, batch.identity.id(), *audience)?;
         has_traces = true;
     }
     has_traces |= traces::note_drops(batch.database)?;
     has_traces |= crate::storage::file_store::purging::sweep(batch.database)?;
-    let outlived = &batch.unsaved.outlived - &batch.unsaved.scrubbed;
+    let outlived = &batch.unsaved.outlived;
     if batch.unsaved.has_strays || !outlived.is_empty() {
-        traces::note_leftovers(batch.database, batch.identity.id(), &outlived)?;
+        traces::note_leftovers(batch.database, batch.identity.id(), outlived)?;
     }
     // A scrub writes the whole outbox again. So the items that leave it one after another are
     // scrubbed away together, after the last. Keys never wait for that.
     has_traces |= traces::owes_tables(batch.database)?
         && (batch.unsaved.has_old_keys
-            || !items::expects_leftovers(batch.database, batch.sync_state, batch.identity.id()));
+            || !upkeep.needs_a_copy()
+                && !items::expects_leftovers(
+                    batch.database,
+                    batch.sync_state,
+                    batch.identity.id(),
+                ));
     if has_traces {
         upkeep.note_traces();
     }

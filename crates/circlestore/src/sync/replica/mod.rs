@@ -132,8 +132,7 @@ impl Replica {
         let switched = staging::switch_to(&mut locked, &mut copy, |database| {
             self.run_batch(database, work)
         });
-        self.session.end(EndReason::StagingCopySwitched);
-        let events = switched?;
+        let events = switched.inspect_err(|_| self.session.end(EndReason::StagingCopyAbandoned))?;
         tracing::info!("the staging copy has been switched in");
         self.session.note_loaded();
         let followed = self.follow_commit(locked, events, false);

@@ -36,7 +36,7 @@ use super::{
 };
 use crate::{
     Event, Result, Tampering,
-    storage::{Database, Sql, parsed},
+    storage::{Database, Sql, parsed, staging},
 };
 
 pub(super) const OWED_TO_CODES: &str = "keys owed to codes";
@@ -74,6 +74,10 @@ pub(super) struct SyncState {
     pub retry_states: BTreeMap<Audience, RetryState>,
     /// If a load has a staging copy, the audiences whose downloads it uses.
     pub staged: Option<BTreeSet<Audience>>,
+    /// Whether that copy follows the log. If not, the rows in view must stay as they are.
+    pub is_followed: bool,
+    /// How many copies that only scrubbed have been given up for a purge, since the last switch. It is not on disk.
+    pub scrubs_cut_short: u8,
     /// For telling the app of progress. It is not on disk either.
     pub applied: BTreeMap<Audience, Applied>,
     /// For the circles that cannot be loaded. They are brought up to date again in each run.
@@ -108,6 +112,8 @@ impl SyncState {
             )?,
             retry_states: BTreeMap::new(),
             staged: staged_audiences(database)?,
+            is_followed: staging::is_following(database)?,
+            scrubs_cut_short: 0,
             applied: BTreeMap::new(),
             tallies: BTreeMap::new(),
 
@@ -264,6 +270,17 @@ impl SyncState {
         chain
             .check_part(part)
             .map_err(|denial| Tampering::Entry(position, denial))?;
+        Ok(self.interpret(position, entry, (part, body), schema))
+    }
+
+    /// What a part that has passed those checks counts as.
+    pub fn interpret(
+        &self,
+        position: Position,
+        entry: &VerifiedEntry,
+        (part, body): (&Part, PartBody),
+        schema: Option<&Schema>,
+    ) -> PartBody {
         let mut body = body.under(schema, position);
         if let PartBody::Changes(changes) = &mut body {
             let restarts = self.rosters.restarts();
@@ -271,7 +288,7 @@ impl SyncState {
         }
         let format = entry.write().map_or(StoreFormat::FIRST, |it| it.format);
         let is_false = self.has_false_summary((position, format), part, &body, schema);
-        Ok(if is_false { PartBody::Malformed } else { body })
+        if is_false { PartBody::Malformed } else { body }
     }
 
     /// Guards rely on summaries. A part that could apply under a false one could make another member's

@@ -13,8 +13,8 @@ use crate::{
         copies::hidden_circles,
         inbound::messages::{InboundAction, InboundMessage, Verified},
         load::{
-            download, last_verdicts, loader, migrating::HeldMigration, offer, purges, shortcuts,
-            tails,
+            download, kept_blocks, last_verdicts, loader, migrating::HeldMigration, offer, purges,
+            shortcuts, tails,
         },
         losses::following,
         outcomes::{listed_writes, own_writes},
@@ -150,6 +150,7 @@ impl Dispatch<'_> {
             return blocks::keep(batch, through, &writes, entries);
         }
         if last_verdicts::hold_store(batch, through.position)?
+            || kept_blocks::hold_block(batch, through.position, &writes)?
             || purges::hold_block_for_purge(batch, self.parts.loader.size_rule, through.position)?
             || !blocks::has_keys_for(batch, through.position, &writes)?
         {
@@ -159,6 +160,7 @@ impl Dispatch<'_> {
         if let Some(held) = HeldMigration::of_block(batch, size_rule, (after, through), entries)? {
             return loader::stage_migration(batch, held);
         }
+        kept_blocks::keep_block(batch, through.position, entries)?;
         blocks::fold(batch, (after, through), writes, |batch| {
             self.parts.route_within(self.mode, batch)
         })

@@ -34,7 +34,7 @@ use self::{
     standing::Outlook,
 };
 use super::{
-    audiences::{circles, keys},
+    audiences::{circles, keys, transfers},
     connection::{
         chunk_cache::{CacheFetches, ChunkFetch},
         flow::Flow,
@@ -124,6 +124,9 @@ impl Syncer {
             left_unanswered: false,
         };
         syncer.route_signals();
+        syncer.update_size_rule();
+        // There is no telling whether a relay will be reached. If this fails, the next poll sees to it.
+        let _ = syncer.scrub_without_a_copy();
         syncer.mode = syncer.first_mode();
         Ok(syncer)
     }
@@ -177,7 +180,14 @@ impl Syncer {
     /// [`Self::wake_at`].
     pub fn poll(&mut self, now_ms: u64) -> Result<Vec<ToRelay>> {
         self.freshness.note_waiting(&self.replica.device);
-        self.finish_purges(now_ms)?;
+        // A new copy would be in the way of a load of the store.
+        let has_a_use = self.replica.sync_state.staged.is_some() || self.is_folding();
+        let upkeep = &mut self.replica.upkeep;
+        upkeep.note_session(self.replica.session.is_open() && has_a_use, now_ms);
+        if upkeep.copy_waits_until().is_some_and(|at| at <= now_ms) {
+            self.scrub_without_a_copy()?;
+        }
+        self.replica.finish_purges(now_ms)?;
         self.end_if_suspended()?;
         self.end_rest_if_due(now_ms)?;
         self.complete_announced_load(now_ms)?;
@@ -201,26 +211,34 @@ impl Syncer {
     }
 
     /// Wipes out what a purge has had to leave, because of a reader or a full disk, or what the app has
-    /// dismissed. [`Self::poll`] does this too, but it needs no connection.
+    /// dismissed. It is for a device that has no connection: [`Self::poll`] does the same without holding up the app.
     pub fn finish_purges(&mut self, now_ms: u64) -> Result<()> {
-        self.replica.finish_purges(now_ms)
+        self.replica.finish_purges(now_ms)?;
+        self.scrub_without_a_copy()
     }
 
     /// When [`Self::finish_purges`] has work to try again.
     pub fn purges_due_at(&self) -> Option<u64> {
-        (self.replica.upkeep.purges_due_at()).filter(|_| !self.replica.is_ahead_of_disk())
+        let upkeep = &self.replica.upkeep;
+        let due_at = upkeep
+            .needs_a_copy()
+            .then_some(0)
+            .or(upkeep.purges_due_at());
+        due_at.filter(|_| !self.replica.is_ahead_of_disk())
     }
 
     /// When to poll again if nothing else happens.
     pub fn wake_at(&self) -> Option<u64> {
+        let upkeep = &self.replica.upkeep;
         let times = [
             self.replica.session.outgoing.wake_at(),
             match &self.mode {
                 Mode::Resting(rest) => Some(rest.wake_at()),
                 _ => self.pocket.wake_at(),
             },
-            self.replica.upkeep.merger.wake_at(),
-            self.purges_due_at(),
+            upkeep.merger.wake_at(),
+            (upkeep.purges_due_at().or(upkeep.copy_waits_until()))
+                .filter(|_| !self.replica.is_ahead_of_disk()),
         ];
         times.into_iter().flatten().min()
     }
@@ -381,7 +399,8 @@ impl Syncer {
         Occasion {
             now_ms,
             is_hurried: self.owes_its_share_now(),
-            is_folding: self.is_folding(),
+            // What an export notes would not be in the staging copy.
+            is_folding: self.is_folding() && self.replica.sync_state.staged.is_none(),
             has_flights: !self.parts.sender.is_idle(),
             attempt: self.parts.sender.attempt(),
         }
@@ -401,8 +420,27 @@ impl Syncer {
     }
 
     fn update_size_rule(&mut self) {
-        self.parts.loader.size_rule =
-            SizeRule::new(&self.replica.rules, self.pocket.is_on_screen());
+        let rule = SizeRule::new(&self.replica.rules, self.pocket.is_on_screen());
+        self.parts.loader.size_rule = rule;
+        self.replica.upkeep.row_limit = Box::new(move |it| rule.rows_to_erase_in_place(it));
+    }
+
+    /// Scrubs in place what was left for a staging copy. A purge must not wait for a relay.
+    fn scrub_without_a_copy(&mut self) -> Result<()> {
+        if !self.replica.upkeep.needs_a_copy() || self.replica.is_ahead_of_disk() {
+            return Ok(());
+        }
+        if self.replica.sync_state.staged.is_some() {
+            self.routed(|it| it.replica.transact(transfers::abandon_staging))?;
+        }
+        let Replica {
+            upkeep,
+            device,
+            sync_state,
+            ..
+        } = &mut self.replica;
+        upkeep.wipe_without_a_copy(device, sync_state.revoked);
+        Ok(())
     }
 }
 
@@ -708,19 +746,27 @@ impl Syncer {
 
     /// Takes a step of a load. It breaks if the device has said hello again.
     fn load(&mut self, now_ms: u64) -> Result<ControlFlow<()>> {
-        let loading = self
-            .mode
-            .loading()
-            .filter(|_| !self.replica.session.are_rosters_incomplete());
-        let Some(survey) = loading.map(|it| it.survey) else {
+        let (sync_state, upkeep) = (&self.replica.sync_state, &self.replica.upkeep);
+        if upkeep.needs_a_copy() && sync_state.staged.is_none() && self.is_folding() {
+            self.routed(|it| it.parts.loader.begin_scrub(&mut it.replica))?;
+        }
+        let was_staged = self.replica.sync_state.staged.is_some();
+        let survey = self.mode.loading().map(|it| it.survey);
+        if !(was_staged || survey.is_some()) || self.replica.session.are_rosters_incomplete() {
             self.parts.loader.idle(&self.replica);
             return Ok(ControlFlow::Continue(()));
-        };
+        }
+        let survey = survey.unwrap_or_default();
         let has_greeted =
             match self.routed(|it| it.parts.loader.poll(&mut it.replica, survey, now_ms))? {
                 None => false,
                 Some(LoadEvent::AboutToArrive) => self.announce_load(now_ms)?,
-                Some(LoadEvent::Ended) => self.follow_unannounced_load()?,
+                Some(LoadEvent::Ended) => {
+                    if was_staged && self.mode.is_loading() {
+                        self.replica.session.end(EndReason::StagingCopySwitched);
+                    }
+                    self.follow_unannounced_load()?
+                }
             };
         Ok(if has_greeted {
             ControlFlow::Break(())
@@ -746,7 +792,10 @@ impl Syncer {
     fn download(&mut self, now_ms: u64) -> Result<()> {
         let (replica, downloads) = (&mut self.replica, &mut self.parts.loader.downloads);
         if self.mode.is_folding(&replica.sync_state) {
-            tails::fetch_joined_circles(replica, downloads)?;
+            // The switch to a staging copy would not carry the answers over.
+            if replica.sync_state.staged.is_none() {
+                tails::fetch_joined_circles(replica, downloads)?;
+            }
         } else if self
             .mode
             .loading()

@@ -75,12 +75,13 @@ impl Outlook<'_> {
             || self.parts.sender.is_busy(self.owes_its_share)
             || self.parts.reporter.is_busy()
             || sync_state.is_loading()
+            || sync_state.staged.is_some()
+            || self.replica.upkeep.needs_a_copy()
         {
             SyncStatus::Working
         } else if self.mode.is_loading() {
             match sync_state.store_missing {
                 _ if sync_state.transfers.contains_key(&Audience::Store) => SyncStatus::Working,
-                _ if sync_state.staged.is_some() => SyncStatus::Working,
                 Some(epoch) => SyncStatus::BadKey(Audience::Store, epoch),
                 None if sync_state.is_stuck(Audience::Store) => {
                     SyncStatus::BadCheckpoint(Audience::Store)

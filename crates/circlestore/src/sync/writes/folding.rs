@@ -7,7 +7,7 @@ use circlestore_protocol::{
 use circlestore_rows::Verdicts;
 
 use super::{
-    circumstances::Circumstances,
+    circumstances::{Circumstances, Ordinary},
     migrations, own_entries,
     sequences::{self, LiveOrder},
     unsealing, witness,
@@ -127,12 +127,7 @@ fn fold(
     if write.in_store != write.part(Audience::Store).is_some() {
         return Err(Tampering::Entry(position, Denial::Invalid).into());
     }
-    // The steps of a source that was replaced stay in the log, and count for nothing.
-    if write
-        .parts()
-        .all(|it| batch.sync_state.rosters.has_dropped(it.audience, position))
-        && !write.has_changes()
-    {
+    if counts_for_nothing(batch.sync_state, position, write) {
         return Ok(());
     }
     order.check(batch.database, batch.sync_state, position, entry, write)?;
@@ -180,6 +175,29 @@ fn fold(
     circumstances.note_verdicts(batch, (position, entry), (&write, &verdicts))?;
     note_file_references(batch, (entry.author, position), &opened, &verdicts)?;
     decided(batch, position, entry, &verdicts)
+}
+
+/// The steps of a source that was replaced stay in the log, and count for nothing.
+pub(in crate::sync) fn counts_for_nothing(
+    sync_state: &SyncState,
+    position: Position,
+    write: &Write,
+) -> bool {
+    (write.parts()).all(|it| sync_state.rosters.has_dropped(it.audience, position))
+        && !write.has_changes()
+}
+
+/// Opens and counts a part in a staging copy, which the database in use has checked and put in its chain.
+pub(in crate::sync) fn open_again(
+    batch: &Batch<'_>,
+    position: Position,
+    entry: &VerifiedEntry,
+    part: &Part,
+) -> Result<PartBody> {
+    let (database, sync_state) = (&*batch.database, &*batch.sync_state);
+    sequences::count_write(database, sync_state, &Ordinary, part, position, entry)?;
+    let unsealed = (part, sync_state.unseal(entry, part));
+    Ok(sync_state.interpret(position, entry, unsealed, database.rows().schema()))
 }
 
 fn open_ready_parts(

@@ -75,7 +75,7 @@ fn made_at(
             IdCipher::of(key, first_id).time(entry.first_id())
         }),
         // A staging copy's outbox lacks what the app has written since the copy was made.
-        is_not_queued: sync_state.staged.is_none()
+        is_not_queued: (sync_state.staged.is_none() || !database.rows().is_staging_copy())
             && database.outbox().index_of(entry.first_id()).is_none()
             && !circumstances.may_be_queued_again(database, sync_state, entry)?,
     })
