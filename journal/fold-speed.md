@@ -1,7 +1,7 @@
 # How fast a device can apply writes
 
 A device that catches up applied 0.26 times as many writes a second as plain SQLite (`./run bench`). The target was 0.45. Figures are thousands of instructions for each write, under
-`callgrind`, over 5,000 writes and without link-time optimisation. It emulates no AVX-512, so the digest costs there about what it does on a phone. The rate itself has not been timed since these changes.
+`callgrind`, over 5,000 writes and without link-time optimisation. It emulates no AVX-512, so the digest costs there about what it does on a phone. [The timed rate](#timed) is below.
 
 ## The roofline
 
@@ -53,6 +53,27 @@ So the choice is made by the processor's features. The browser's build must pass
 
 By `perf`, SQLite's own steps are about 40% of the folding thread, and no other function is over 4%. The next largest items are the wait for signatures, at about 7%, and the checkpoint that the
 benchmark's reader publishes while it is timed, at 2 to 6%. Verifying the next batch during a fold was not built.
+
+## Timed
+
+`./run bench`, three alternating runs on an idle machine.
+
+| | 064a63d9 | 916be4e3 | target |
+| --- | --- | --- | --- |
+| writes applied a second | 7,364; 6,577; 7,169 | 9,865; 8,660; 9,607 | |
+| over plain SQLite's | 0.23 | 0.29 | 0.45 |
+| a local commit, over plain SQLite's | 1.89; 1.89; 1.91 | 2.02; 2.09; 1.95 | no worse |
+| a write's overhead, in bytes | 154 | 175 | 160 |
+
+**All three targets are missed.** The rate is no better than before the changes above took 14% off the instructions.
+
+One profile of 10,000 writes, on a busy machine, shows what instructions do not. The folding thread ran for 0.85 s of 1.19. About half of the rest came between decoding a block and folding it, where it waits for the
+signatures. A relay's page arrives as one block, so nothing overlaps that wait. Of the thread's own time, the commit took 12%, looking up identities 8%, BLAKE3 6%, reading pages 6%, and finding them in SQLite's cache 6%.
+The last is few instructions, and presumably misses of the processor's cache. Verifying a block while the one before is folded would need the driver to read ahead, and could give about 0.33.
+
+A local commit's profile has two new items since 064a63d9: reading the rows' identities, at about 6% of its processor time, and asking whether a table's rowids are in the device's range, at 4%. Neither was changed.
+
+A join by replay of 100,000 writes is as flat: 5.6 s on that thread, of which the fold is 41%. Its tail is downloaded and verified whole before any is folded. Overlapping the two was not built.
 
 ## Bytes on the wire
 
