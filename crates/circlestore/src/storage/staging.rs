@@ -14,7 +14,7 @@
 
 use std::collections::BTreeSet;
 
-use circlestore_protocol::{Audience, Hash, codec::digest};
+use circlestore_protocol::{Audience, Hash, Position, codec::digest};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
@@ -30,7 +30,7 @@ const FAILED_SWITCHES: &str = "failed switches";
 const CHECKSUM: &str = "checksum of the staging copy";
 const FAILURES: &str = "failed staging copies";
 
-/// The record which says that the copy is to fold the blocks that are folded here meanwhile.
+/// The record which says that the copy is to fold the blocks that are folded here meanwhile, and from which position.
 const FOLLOWING: &str = "staging copy follows";
 /// Stands for the audience of those blocks, in the table of tails.
 pub(crate) const KEPT_BLOCKS: &str = "kept blocks";
@@ -92,11 +92,16 @@ pub(crate) fn forget_failed_staging_copies(connection: &Connection) -> Result<()
 
 /// Says that the next staging copy follows the log.
 pub(crate) fn begin_following(database: &Database) -> Result<()> {
-    database.put(FOLLOWING, &())
+    database.put(FOLLOWING, &database.progress.data.position)
 }
 
 pub(crate) fn is_following(database: &Database) -> Result<bool> {
-    Ok(database.get::<()>(FOLLOWING)?.is_some())
+    Ok(database.get::<Position>(FOLLOWING)?.is_some())
+}
+
+/// A staging copy may have yet to fold any write after this position.
+pub(crate) fn start_of_kept_writes(database: &Database) -> Result<Position> {
+    Ok((database.get(FOLLOWING)?).unwrap_or(database.progress.data.position))
 }
 
 pub(crate) fn delete_kept_blocks(database: &Database) -> Result<()> {

@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, CircleId};
 
 use crate::{
     ItemState, OutboxItem, Result,
-    storage::Item,
+    storage::{Item, staging},
     sync::{
         audiences::{circles, transfers},
         batch::Batch,
@@ -20,6 +20,14 @@ use crate::{
 pub(super) fn follow_snapshot(batch: &mut Batch<'_>, audience: Audience) -> Result<()> {
     batch.signals.push(Signal::SnapshotSigned(audience));
     batch.sync_state.freshly_pruned.insert(audience);
+    // The blocks that are kept for a staging copy can no longer be checked or opened. A load of the store keeps none.
+    let staged = batch.sync_state.staged.as_ref();
+    if staged.is_some_and(|it| !it.contains(&Audience::Store))
+        && batch.sync_state.rosters.horizon(audience)
+            > staging::start_of_kept_writes(batch.database)?
+    {
+        transfers::abandon_staging(batch)?;
+    }
     let sync_state = &mut *batch.sync_state;
     let Some(epochs) = sync_state.rosters.epochs(audience) else {
         return Ok(());
