@@ -36,6 +36,9 @@ the rowid of a row that exists, as a number or inside a text. Refusing the whole
 The fold's insert always asks for one, and the app's statement is rewritten only while the table is below the range. Moving the row afterwards was rejected, since `RETURNING` and triggers have seen its number by then.
 A rowid now takes 7 bytes in its row and 6 in each index entry, where a table of a million rows took 3 and 3.
 
+A statement of several rows at first asked only for its first row's number. If `OR IGNORE` skipped that row, the others were numbered from 1, and `RETURNING rowid` gave those numbers out. Each row now asks, and a skipped one leaves a gap.
+That cannot be done where a trigger inserts into the same table: SQLite computes all the statement's rows first, and the trigger's row would take the next one's number. There the rows are moved afterwards, and a statement that may have returned their small numbers fails.
+
 An import adds the start of the ranges to the rowids that it finds. It once kept them, since the file's other tables may hold them, but those numbers named no row on any other device. The founder can still convert them to keys. A migration numbers from 1, since its statements must give every device the same result. Its rows are moved into the range once it has applied.
 So are those that a trigger puts into an empty table, at the end of the app's statement: only a trigger has seen their numbers by then.
 Rows from before format 9 stay as they are. The app may have bound their numbers into a local table, where nothing tells them from its own.

@@ -58,6 +58,11 @@ pub enum StatementRefusal {
          otherwise; use the row's primary key, or give {0} an INTEGER PRIMARY KEY"
     )]
     LocalRowid(String),
+    /// It would return rowids that its rows have not kept.
+    #[error(
+        "the rows of {0} get their rowids only after this statement, since it has skipped its first row and a trigger inserts there too; return their primary keys"
+    )]
+    MovedRowids(String),
     /// It may fire a trigger that does so.
     #[error(
         "the trigger {trigger} stores the rowid of {table} or matches it with a synced value, and other devices number \

@@ -510,22 +510,28 @@ pub(super) fn end_statement(
     Ok(())
 }
 
-/// Follows each of the app's statements in `sql`. Such a statement asks for its first row's rowid, but that row may be
-/// skipped, and a trigger does not ask. Rows that got small numbers in that way are moved into the device's range before
-/// the app can read them. They stay if the text that inserted them names a rowid, since it may have chosen or returned theirs.
+/// Follows each of the app's statements in `sql`. A trigger does not ask for its rows' rowids, and where one inserts into
+/// the same table a statement asks only for its first row's, which may be skipped. Rows that got small numbers in those ways
+/// are moved into the device's range. Such a statement fails if it may have returned them. Numbers that were chosen stay.
 pub(super) fn move_rows_into_range(tables: Tables<'_>, sandbox: &Sandbox, sql: &str) -> Result<()> {
     let due =
         (sandbox.state().recording.as_mut()).map(|it| std::mem::take(&mut it.numbered_from_one));
     let schema = tables.catalog().schema();
     for (id, is_by_a_trigger) in due.into_iter().flatten() {
-        let is_named = match is_by_a_trigger {
+        let is_chosen = match is_by_a_trigger {
             true => rowids::may_trigger_choose_rowids(schema, id),
-            false => rowids::names_a_rowid(sql),
+            false => rowids::may_choose_rowids(sql, &schema[id].name),
         };
-        if !is_named && state::in_transaction(tables.connection()) {
+        if !is_chosen && state::in_transaction(tables.connection()) {
             let _entered = sandbox.enter(StatementOrigin::Library);
             let added = stored_rowids::move_into_range(tables, &schema[id])?;
             sandbox.state().counters.follow_moved_rowids(id, added);
+            if !is_by_a_trigger
+                && rowids::names_a_rowid(sql)
+                && sql.to_ascii_lowercase().contains("returning")
+            {
+                return Err(crate::StatementRefusal::MovedRowids(schema[id].name.clone()).into());
+            }
         }
     }
     Ok(())

@@ -210,7 +210,7 @@ impl Schema {
         }
         Ok(match due.is_empty() {
             true => sql.into(),
-            false => rewrite::with_first_rowids(sql, &due),
+            false => rewrite::with_first_rowids(sql, &due, self),
         })
     }
 

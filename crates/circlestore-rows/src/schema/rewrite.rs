@@ -89,8 +89,12 @@ pub(super) fn with_new_keys<'s, 't>(
     replacements.apply(sql)
 }
 
-/// The text, in which every INSERT into one of these tables gives its first row a rowid of this device's range.
-pub(super) fn with_first_rowids<'s>(sql: &'s str, tables: &[&Table]) -> Cow<'s, str> {
+/// The text, in which every INSERT into one of these tables gives its rows rowids of this device's range.
+pub(super) fn with_first_rowids<'s>(
+    sql: &'s str,
+    tables: &[&Table],
+    schema: &super::Schema,
+) -> Cow<'s, str> {
     let (source, mut replacements) = (SchemaSource::new(sql), Replacements::default());
     let text = source.whole();
     for into in (0..text.tokens.len()).filter(|&index| text.is(index, TK_INTO)) {
@@ -102,7 +106,11 @@ pub(super) fn with_first_rowids<'s>(sql: &'s str, tables: &[&Table]) -> Cow<'s, 
         };
         if let Some(table) = tables.iter().find(is_its) {
             let first = rowid_ranges::expression(&quote(&table.name));
-            let of_many = format!("CASE row_number() OVER () WHEN 1 THEN {first} END");
+            // Any row may be skipped, so each gets a number. But a trigger's row would take that of the next.
+            let of_many = match super::rowids::may_trigger_insert_into(schema, table.id) {
+                true => format!("CASE row_number() OVER () WHEN 1 THEN {first} END"),
+                false => format!("({first} + row_number() OVER () - 1)"),
+            };
             supply_rowid(&insert, table, (&first, &of_many), &mut replacements);
         }
     }

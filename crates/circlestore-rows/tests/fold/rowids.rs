@@ -430,3 +430,23 @@ fn a_rowid_cannot_be_stored_however_its_row_came_into_the_table() {
         device.write("INSERT INTO log VALUES (1)");
     }
 }
+
+#[test]
+fn an_insert_that_skips_its_first_row_returns_no_rowid_that_could_be_stored() {
+    let schema =
+        "CREATE TABLE page (slug TEXT NOT NULL PRIMARY KEY, body TEXT); CREATE TABLE log (what);";
+    let insert = "INSERT OR IGNORE INTO page (slug) VALUES (NULL), ('a'), ('b') RETURNING rowid";
+    let mut device = Device::new(schema, &[A]);
+    device.write(insert);
+    device.commit();
+    let store = format!("INSERT INTO log VALUES ({})", rowid_of(&mut device, "b"));
+    assert_refused(&mut device, &store, "stores the rowid of");
+
+    let trigger = "CREATE TRIGGER twin AFTER INSERT ON page WHEN new.body ISNULL
+                   BEGIN INSERT INTO page VALUES (new.slug || '2', ''); END";
+    let mut device = Device::new(&format!("{schema} {trigger}"), &[A]);
+    assert_refused(&mut device, insert, "get their rowids only after");
+    device.write("INSERT OR IGNORE INTO page (slug) VALUES ('a'), ('b') RETURNING rowid");
+    device.commit();
+    assert!(rowid_of(&mut device, "a2") < rowid_of(&mut device, "b"));
+}

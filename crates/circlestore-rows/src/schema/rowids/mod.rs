@@ -240,19 +240,26 @@ pub(crate) fn are_own_in_index(schema: &Schema, plan: &SearchPlan) -> bool {
 
 /// Whether a trigger may give rowids of its own choice to the rows that it inserts into this table.
 pub(crate) fn may_trigger_choose_rowids(schema: &Schema, table: TableId) -> bool {
-    triggers(schema).any(|(_, sql)| {
-        let source = SchemaSource::new(sql);
-        let text = source.whole();
-        let inserts = (0..text.tokens.len()).filter(|&at| text.is(at, TokenType::TK_INTO));
-        inserts.map(|at| Insert::after(text, at)).any(|it| {
-            it.table.eq_ignore_ascii_case(&schema[table].name)
-                && it
-                    .column_names()
-                    .iter()
-                    .flatten()
-                    .any(|it| Rowid::is_name(it))
-        })
+    triggers(schema).any(|(_, sql)| may_choose_rowids(sql, &schema[table].name))
+}
+
+/// The same of any statements.
+pub(crate) fn may_choose_rowids(sql: &str, table: &str) -> bool {
+    has_insert(sql, table, |insert| {
+        (insert.column_names().iter().flatten()).any(|it| Rowid::is_name(it))
     })
+}
+
+pub(super) fn may_trigger_insert_into(schema: &Schema, table: TableId) -> bool {
+    triggers(schema).any(|(_, sql)| has_insert(sql, &schema[table].name, |_| true))
+}
+
+fn has_insert(sql: &str, table: &str, is_such: impl Fn(&Insert<'_>) -> bool) -> bool {
+    let source = SchemaSource::new(sql);
+    let text = source.whole();
+    let inserts = (0..text.tokens.len()).filter(|&at| text.is(at, TokenType::TK_INTO));
+    (inserts.map(|at| Insert::after(text, at)))
+        .any(|it| it.table.eq_ignore_ascii_case(table) && is_such(&it))
 }
 
 /// Those in which a column's default may be a rowid.
