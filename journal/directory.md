@@ -47,5 +47,5 @@ Only a folder recorded that an invite had been revoked, or that its holder had b
 From format 9 the store's roster keeps both marks. A snapshot also keeps the epoch that seals the name of each invite that was never used, since a mark is of no use without the directory's id in that name.
 The folder's record stays for what happened in earlier formats, and for an operator who is no admin.
 
-A renewed invite changes its holder's user id, and a run now says so. The id is a hash of the invite's keys, which is what stops an admin who has not seen the code from claiming the circles that wait for its holder.
+A renewed invite changed its holder's user id, until [staff ids](staff-ids.md), and a run said so. The id is a hash of the invite's keys, which is what stops an admin who has not seen the code from claiming the circles that wait for its holder.
 A second invite under the same id would give that up, and renewing the same keys would revive a code that may have leaked.

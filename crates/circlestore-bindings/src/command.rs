@@ -107,6 +107,7 @@ pub enum Command {
         #[serde(default)]
         admin: bool,
         valid_for_ms: Option<u64>,
+        external_id: Option<String>,
     },
     Link {
         valid_for_ms: Option<u64>,

@@ -320,7 +320,18 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
             name,
             admin,
             valid_for_ms,
-        } => device.invite(&name, admin, lasting(valid_for_ms))?.into(),
+            external_id,
+        } => match external_id {
+            None => device.invite(&name, admin, lasting(valid_for_ms))?.into(),
+            Some(_) if admin => {
+                return Err(Failure::bad_argument(
+                    "an invite with an external id cannot be for an admin; appoint her once she has joined",
+                ));
+            }
+            Some(id) => device
+                .invite_with_id(&name, &id, lasting(valid_for_ms))?
+                .into(),
+        },
         Command::Link { valid_for_ms } => device.link(lasting(valid_for_ms))?.into(),
         Command::InviteReplacement {
             user,

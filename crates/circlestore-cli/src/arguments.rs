@@ -69,6 +69,9 @@ pub enum Command {
         /// The new user's name
         #[arg(required_unless_present = "replace")]
         name: Option<String>,
+        /// Her id in your own records, such as a staff number. If her earlier invite has ended unused, she keeps its user id
+        #[arg(long, value_name = "ID", conflicts_with_all = ["replace", "admin"])]
+        external_id: Option<String>,
         /// Bring back this user. Using the code revokes her old devices, and the managers of her
         /// circles must then confirm her
         #[arg(long, value_name = "USER", conflicts_with_all = ["name", "admin"])]

@@ -150,12 +150,14 @@ fn run(
         } => membership::replace(&folder.open()?, &user, expiry.expires_in, destroy, output),
         Command::Invite {
             name,
+            external_id,
             admin,
             expiry,
             ..
         } => membership::invite(
             &folder.open()?,
             &name.unwrap_or_default(),
+            external_id.as_deref(),
             admin,
             expiry.expires_in,
             output,

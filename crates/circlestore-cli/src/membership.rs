@@ -18,11 +18,20 @@ use crate::{
 pub fn invite(
     device: &Device,
     name: &str,
+    external_id: Option<&str>,
     admin: bool,
     valid_for: Duration,
     output: Output,
 ) -> Result<()> {
-    hand_over(device, || device.invite(name, admin, valid_for), output)
+    if external_id.is_some() {
+        // Whether the id is taken, or its invite has expired, depends on the log.
+        sync_what_it_can(device)?;
+    }
+    let invite = || match external_id {
+        Some(id) => device.invite_with_id(name, id, valid_for),
+        None => device.invite(name, admin, valid_for),
+    };
+    hand_over(device, invite, output)
 }
 
 pub fn link(device: &Device, valid_for: Duration, output: Output) -> Result<()> {

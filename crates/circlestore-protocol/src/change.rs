@@ -110,6 +110,12 @@ pub enum Invitee {
         /// Whom.
         user: UserId,
     },
+    /// Someone whose invites have all ended unused. She keeps the id and the name in her first, and none of the places
+    /// that circles had kept for her. It needs format 9.
+    Renewal {
+        /// Whom.
+        user: UserId,
+    },
 }
 
 impl Invitee {
@@ -117,9 +123,11 @@ impl Invitee {
     pub fn replaced(&self) -> Option<UserId> {
         match self {
             Self::Replacement { user } | Self::SafeReplacement { user } => Some(*user),
-            Self::OwnDevice | Self::NewUser { .. } | Self::PaperKey | Self::Custodian { .. } => {
-                None
-            }
+            Self::OwnDevice
+            | Self::NewUser { .. }
+            | Self::Renewal { .. }
+            | Self::PaperKey
+            | Self::Custodian { .. } => None,
         }
     }
 
@@ -127,7 +135,7 @@ impl Invitee {
     pub fn code_kind(&self) -> CodeKind {
         match self {
             Self::OwnDevice => CodeKind::Link,
-            Self::NewUser { .. } => CodeKind::Invite,
+            Self::NewUser { .. } | Self::Renewal { .. } => CodeKind::Invite,
             Self::PaperKey | Self::Custodian { .. } => CodeKind::PaperKey,
             Self::Replacement { .. } | Self::SafeReplacement { .. } => CodeKind::Replacement,
         }
@@ -714,7 +722,7 @@ impl CircleId {
 }
 
 impl UserId {
-    /// The id of the user whom this code enrols, or who founds the store with this device.
+    /// The id of the user whom this first invite enrols, or who founds the store with this device.
     pub fn enrolled_by(principal: DeviceId) -> Self {
         Self(principal.0)
     }

@@ -177,6 +177,12 @@ pub enum Intent {
     },
     Settle(Position),
     Age(Position),
+    /// Invites someone again under the id that she has.
+    Renew {
+        keys: PublicKeys,
+        expires: u64,
+        user: UserId,
+    },
 }
 
 impl Intent {
@@ -696,6 +702,11 @@ impl Composer<'_> {
                 let name = key.seal_name(self.rosters.store().format(), &name, rng);
                 code(keys, expires, Invitee::NewUser { admin, epoch, name })
             }
+            Intent::Renew {
+                keys,
+                expires,
+                user,
+            } => code(keys, expires, Invitee::Renewal { user }),
             Intent::Link { keys, expires } => code(keys, expires, Invitee::OwnDevice),
             Intent::PaperKey { keys } => code(keys, u64::MAX, Invitee::PaperKey),
             Intent::Replace {
@@ -765,7 +776,8 @@ impl Composer<'_> {
             } => {
                 let (roster, author) = (self.rosters.store(), self.identity.id());
                 // The end of an expired invite names only its code. Naming its holder shows that a person has ended it.
-                let holders = devices.iter().map(|it| UserId::enrolled_by(*it));
+                let codes = devices.iter().filter_map(|it| roster.principal(*it));
+                let holders = codes.filter(|it| it.span.until.is_none()).map(|it| it.user);
                 users.extend(holders.filter(|it| self.rosters.is_invited(*it)));
                 devices.extend(roster.lineage(author, &devices, &keep));
                 let revocation = StoreChange::Revoke {

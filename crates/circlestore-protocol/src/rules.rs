@@ -115,6 +115,8 @@ rules! {
     listings_are_logged: EIGHT,
     /// The roster records that an invite was listed or revoked, and keeps the key to the name in one that was never used.
     invites_are_marked: NINE,
+    /// Someone has her user id from her first invite on: rows can reference it, and a renewed invite keeps it.
+    ids_begin_with_the_invite: NINE,
 
     // Admins.
     /// A store that has never chosen otherwise requires consent as soon as it has two admins.

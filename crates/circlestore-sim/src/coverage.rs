@@ -35,6 +35,7 @@ pub const REQUIRED: &[&str] = &[
     "change: Revoke",
     "change: Rewrap",
     "change: needless",
+    "invite: renewed",
     "chunk tried with an outsider's keys",
     "chunk: altered on its way",
     "chunk: missing",

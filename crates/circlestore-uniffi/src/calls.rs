@@ -145,19 +145,21 @@ impl Core {
     }
 
     /// Makes a code for a new user. It works once it is saved, and by default for a week. Only an
-    /// admin may.
-    #[uniffi::method(default(admin = false, valid_for = None))]
+    /// admin may. With the `external_id` of an invite that has ended unused, she keeps its user id.
+    #[uniffi::method(default(admin = false, valid_for = None, external_id = None))]
     pub async fn invite(
         &self,
         name: String,
         admin: bool,
         valid_for: Option<Duration>,
+        external_id: Option<String>,
     ) -> Result<Invitation> {
         self.queue
             .run(Command::Invite {
                 name,
                 admin,
                 valid_for_ms: valid_for.map(milliseconds),
+                external_id,
             })
             .await
     }

@@ -47,6 +47,8 @@ pub enum Error {
     TooManyAudiences(usize),
     #[error("a name must have 1 to {} bytes", limits::NAME_BYTES)]
     BadName,
+    #[error("the external id {0:?} belongs to {1}, who has joined or has an unused invite")]
+    ExternalIdTaken(String, String),
     #[error(transparent)]
     Rejected(#[from] Rejection),
     #[error(
@@ -435,7 +437,7 @@ impl Error {
             }
             Self::CircleReloading(_) => "CircleReloading",
             Self::WriteTooLarge(_) | Self::TooManyAudiences(_) => "WriteTooLarge",
-            Self::BadName => "BadName",
+            Self::BadName | Self::ExternalIdTaken(..) => "BadName",
             Self::Rejected(rejection) => rejection.name(),
             Self::UnknownUser(_) => "UnknownUser",
             Self::UnknownCircle(_) => "UnknownCircle",

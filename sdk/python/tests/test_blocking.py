@@ -221,6 +221,15 @@ class Blocking(RelayCase):
         new.sync()
         self.assertEqual(new.query("SELECT name FROM circlestore_circles"), [{"name": "Own"}])
 
+    def test_someone_who_is_invited_again_by_her_external_id_keeps_her_user_id(self):
+        self.ada.verdict(self.ada.invite("Cy", external_id="7").id)
+        [person] = self.ada.query("SELECT id FROM circlestore_people WHERE external_id = '7'")
+        self.ada.verdict(self.ada.revoke(users=["Cy"]))
+        invite = self.ada.invite("Cy", external_id="7")
+        self.ada.saved(invite.id)
+        cy = self.enterContext(Device.join(self.folder / "cy", invite.code))
+        self.assertEqual(cy.query("SELECT circlestore_user() AS id"), [person])
+
     def test_a_person_who_is_added_before_she_joins_enters_with_the_managers_pass(self):
         self.ada.limit_circle_creators(False)
         bo = self.join("Bo")

@@ -171,8 +171,14 @@ export class Device {
     await this.#run("declareLocal", { ddl });
   }
 
-  /** Makes a code for a new user. It works once it is `saved`, and by default for a week. Only an admin may. */
-  invite(name: string, options: { admin?: boolean; validForMs?: number } = {}): Promise<T.Invitation> {
+  /**
+   * Makes a code for a new user. It works once it is `saved`, and by default for a week. Only an admin may.
+   * With the `externalId` of an invite that has ended unused, she keeps its user id.
+   */
+  invite(
+    name: string,
+    options: { admin?: boolean; validForMs?: number; externalId?: string } = {},
+  ): Promise<T.Invitation> {
     return this.#run("invite", { name }, options);
   }
 

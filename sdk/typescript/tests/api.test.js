@@ -307,7 +307,7 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
     test("a person who is added before she joins enters with the manager's pass", () =>
       returns([0, 1], async ({ sdk, at, ada, bo, devices }) => {
         await ada.verdict(await ada.setCircleCreator(bo.user, true));
-        const { id, code } = await ada.invite("Pia");
+        const { id, code } = await ada.invite("Pia", { externalId: "7" });
         await ada.saved(id);
         await bo.sync();
         await bo.verdict(await bo.addMembers(await bo.createCircle("Own"), ["Pia"]));

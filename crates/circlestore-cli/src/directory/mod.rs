@@ -39,7 +39,7 @@ pub struct Apply {
     /// How long --revoke only suspends a leaver, so that a file which lists her again brings her back; the default is a week
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "604800")]
     grace: Duration,
-    /// Go ahead although the file looks damaged or another's, take an id with a new name for the same person, and renew revoked invites
+    /// Go ahead although the file looks damaged or another's, take an id with a new given name for the same person, and renew revoked invites
     #[arg(long)]
     force: bool,
     /// The file's encoding, if it has no byte order mark

@@ -21,7 +21,7 @@ pub struct Report<'a> {
     /// Each person's id, with the pass that she needs.
     pub passes: Vec<(String, String)>,
     pub warnings: Vec<String>,
-    /// The user ids of earlier invites, by the ids of the people who are invited again.
+    /// The user ids of earlier invites, by the ids that now go to someone with another name.
     former_users: BTreeMap<String, String>,
 }
 
@@ -131,11 +131,12 @@ fn about_person(remark: &Remark) -> String {
         Remark::KnownAs(name) => format!(
             "has the id of {name}, who gains nothing by it without --force. If they are two people, use a new id"
         ),
+        Remark::HasNewSurname(name) => format!("is taken to be {name}, and the store goes on showing that name"),
         Remark::Namesake(user) => format!(
             "is invited, although the user {user} has that name. If they are one person, use that as her id"
         ),
         Remark::HadUserId(user) => format!(
-            "gets a new user id with her new invite. If any rows name her as {user}, update them to the id in circlestore_codes"
+            "is invited as a new user, since the last invite with her id had another name. Rows that name {user} are not hers"
         ),
         Remark::Revoked(user) => format!(
             "has no device, and is put in no circle. To bring her back: circlestore invite --replace {user}"

@@ -164,7 +164,7 @@ impl Change {
                 | StoreChange::Retract(_)
                 | StoreChange::Anchor(_)
                 | StoreChange::Invite {
-                    invitee: Invitee::Custodian { .. },
+                    invitee: Invitee::Custodian { .. } | Invitee::Renewal { .. },
                     ..
                 },
             ) => return None,

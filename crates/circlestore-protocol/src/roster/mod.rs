@@ -606,7 +606,8 @@ impl Rosters {
                 && matches!(
                     roster.change,
                     Change::Store(crate::StoreChange::Invite {
-                        invitee: crate::Invitee::NewUser { admin: false, .. },
+                        invitee: crate::Invitee::NewUser { admin: false, .. }
+                            | crate::Invitee::Renewal { .. },
                         ..
                     })
                 );

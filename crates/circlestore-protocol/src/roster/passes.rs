@@ -31,8 +31,16 @@ impl CircleRoster {
     }
 
     fn has_maker_of_invite(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
-        let maker = store.invite_of(user).and_then(|code| store.maker_of(code));
+        let maker = store
+            .invite_at(user, position)
+            .and_then(|code| store.maker_of(code));
         maker.is_some_and(|maker| self.has_member(store, maker, position))
+    }
+
+    /// A place that was kept for an earlier invite is still listed until the circle's next change, and is none.
+    fn has_place(&self, store: &StoreRoster, user: UserId, position: Position) -> bool {
+        (self.period_at(user, position))
+            .is_some_and(|it| !store.is_from_an_ended_invite(user, it, position))
     }
 
     /// Those to whom an add gives a new place that is barred. This is asked before the add is applied,
@@ -44,7 +52,7 @@ impl CircleRoster {
         position: Position,
     ) -> Vec<UserId> {
         let is_barred = |user: &UserId| {
-            self.period_at(*user, position).is_none()
+            !self.has_place(store, *user, position)
                 && !self.has_maker_of_invite(store, *user, position)
         };
         passes.iter().map(|it| it.user).filter(is_barred).collect()
@@ -121,6 +129,7 @@ impl Rosters {
             circle
                 .awaited_pass(pass.user)
                 .is_some_and(|it| it.keys != pass.keys)
+                && circle.has_place(&self.store, pass.user, Self::NOW)
         })
     }
 
@@ -136,8 +145,10 @@ impl Rosters {
             return users.to_vec();
         };
         let barred = roster.barred_by_add(&self.store, passes, position);
-        let will_be_barred =
-            |user: UserId| roster.is_barred(user, position) || barred.contains(&user);
+        let will_be_barred = |user: UserId| {
+            roster.is_barred(user, position) && roster.has_place(&self.store, user, position)
+                || barred.contains(&user)
+        };
         users
             .iter()
             .copied()
@@ -177,7 +188,9 @@ impl Rosters {
             !roster.has_member(&self.store, user, position),
             Denial::Unchanged,
         )?;
-        let pass = roster.awaited_pass(user).ok_or(Rejection::AccessLost)?;
+        let pass = (roster.awaited_pass(user))
+            .filter(|_| roster.has_place(&self.store, user, position))
+            .ok_or(Rejection::AccessLost)?;
         let is_shown = pass
             .keys
             .signed(Pass::proof(self.id, circle, author), proof);

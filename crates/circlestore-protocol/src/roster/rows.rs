@@ -274,7 +274,21 @@ impl Rosters {
                 )
             }
             Change::Store(StoreChange::Keeper { user, .. }) => keys.push(Key::Keeper(*user)),
-            Change::Store(StoreChange::Grant { user, .. }) => keys.push(Key::InviteMarks(*user)),
+            Change::Snapshot(snapshot) => {
+                let holders = snapshot
+                    .terms
+                    .forgets
+                    .iter()
+                    .map(|it| UserId::enrolled_by(*it));
+                keys.extend(holders.map(Key::InviteMarks))
+            }
+            Change::Store(
+                StoreChange::Grant { user, .. }
+                | StoreChange::Invite {
+                    invitee: crate::Invitee::Renewal { user },
+                    ..
+                },
+            ) => keys.push(Key::InviteMarks(*user)),
             Change::Store(StoreChange::Revoke { users, .. }) => {
                 keys.push(Key::Provisionals);
                 keys.extend(users.iter().copied().map(Key::InviteMarks))
@@ -299,8 +313,7 @@ impl Rosters {
                 | CircleChange::Demote { .. }
                 | CircleChange::Reinstate(_)
                 | CircleChange::Close { .. },
-            )
-            | Change::Snapshot(_) => {}
+            ) => {}
         }
         keys.into_iter().map(RowKey).collect()
     }

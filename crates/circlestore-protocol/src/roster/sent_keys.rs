@@ -78,8 +78,8 @@ impl CircleRoster {
             let was_there =
                 |id: &DeviceId| store.principal(*id).is_some_and(|it| it.span.from <= at);
             let forebear = store.sponsors_since(holder, 0).find(was_there);
-            // Before she joined, her invite got the keys. It has her id.
-            !store.is_suspended(forebear.unwrap_or(DeviceId(user.0)), at)
+            // Before she joined, her invite got the keys.
+            !store.is_suspended(forebear.unwrap_or(store.invite_id_at(user, at)), at)
         };
         (opening_or_add.into_iter())
             .chain(self.confirmations_of(store, user))

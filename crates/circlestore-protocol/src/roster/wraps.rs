@@ -40,7 +40,10 @@ impl Rosters {
                 let is_owed = |user: &UserId| {
                     roster.has_member(&self.store, *user, position)
                         || (self.store.is_invited(*user, position)
-                            && !roster.is_barred(*user, position))
+                            && !roster.is_barred(*user, position)
+                            && roster
+                                .left_behind_at(&self.store, *user, position)
+                                .is_none())
                 };
                 let owed = roster.listed(position).filter(is_owed);
                 let confirmed = owed.filter(|it| !roster.is_on_hold(&self.store, *it, position));
@@ -154,6 +157,7 @@ impl Rosters {
                 keys,
                 invitee:
                     Invitee::NewUser { .. }
+                    | Invitee::Renewal { .. }
                     | Invitee::Replacement { .. }
                     | Invitee::SafeReplacement { .. }
                     | Invitee::Custodian { .. },
@@ -407,10 +411,10 @@ impl Rosters {
                 live.extend(
                     principals.filter(|id| self.access(**id, Audience::Store, position).is_some()),
                 );
-            } else if let Some(code) = self.store.invite_of(user)
+            } else if let Some(code) = self.store.invite_at(user, position)
                 && self.store.maker_of(code).is_some_and(is_member)
             {
-                live.push(DeviceId(user.0));
+                live.push(self.store.invite_id_at(user, position));
             }
         }
         live.retain(|id| !self.store.is_suspended(*id, position));

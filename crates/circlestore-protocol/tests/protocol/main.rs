@@ -11,6 +11,7 @@ mod golden;
 mod keys;
 mod log;
 mod recovery;
+mod renewals;
 mod snapshot_attacks;
 mod snapshots;
 mod store;

@@ -39,7 +39,7 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 4] = ["circlestore__", "sqlite_stat", "sqlite_dbpage", "dbstat"];
 /// Private by name, but the views among the system tables read them.
-const BEHIND_SYSTEM_VIEWS: [&str; 9] = [
+const BEHIND_SYSTEM_VIEWS: [&str; 10] = [
     "circlestore__consumers",
     "circlestore__held_over",
     "circlestore__missing_authors",
@@ -49,6 +49,7 @@ const BEHIND_SYSTEM_VIEWS: [&str; 9] = [
     "circlestore__finished",
     "circlestore__members",
     "circlestore__holds",
+    "circlestore__invitees",
 ];
 /// By prefix. The last is that of the library that encrypts the database.
 const UNSAFE_FUNCTIONS: [&str; 3] = ["load_extension", "fts3_tokenizer", "sqlcipher_"];

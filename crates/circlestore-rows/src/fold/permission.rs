@@ -40,9 +40,13 @@ pub trait RosterView {
         position: Position,
     ) -> Result<bool>;
 
-    /// Whether the user had joined the store by `position`. It stays true after she has left.
-    fn had_joined(&self, connection: &Connection, user: UserId, position: Position)
-    -> Result<bool>;
+    /// Whether the user had joined the store by `position`, or from format 9 on been invited. It stays true for ever.
+    fn can_be_referenced(
+        &self,
+        connection: &Connection,
+        user: UserId,
+        position: Position,
+    ) -> Result<bool>;
 }
 
 impl fmt::Debug for dyn RosterView + '_ {
@@ -62,9 +66,12 @@ impl RosterView for Rosters {
         Ok(self.role(user, circle.into(), at) == Some(Role::Manager))
     }
 
-    fn had_joined(&self, _: &Connection, user: UserId, position: Position) -> Result<bool> {
-        let user = self.store().user(user);
-        Ok(user.is_some_and(|user| user.first_joined() <= position))
+    fn can_be_referenced(&self, _: &Connection, user: UserId, position: Position) -> Result<bool> {
+        let store = self.store();
+        Ok(store
+            .user(user)
+            .is_some_and(|it| it.first_joined() <= position)
+            || store.rules_at(position).ids_begin_with_the_invite && store.knew_of(user, position))
     }
 }
 
@@ -77,7 +84,7 @@ impl RosterView for NoRosters {
         Ok(false)
     }
 
-    fn had_joined(&self, _: &Connection, _: UserId, _: Position) -> Result<bool> {
+    fn can_be_referenced(&self, _: &Connection, _: UserId, _: Position) -> Result<bool> {
         Ok(true)
     }
 }
@@ -315,12 +322,14 @@ impl RowMerge<'_> {
         }
         let is_reference = |id| permissions.user_columns.contains(&id) && table.keeps(id, position);
         for (id, value) in values.filter(|(id, value)| is_reference(*id) && !value.is_null()) {
-            let had_joined = |user| {
+            let can_be_referenced = |user| {
                 writer
                     .rosters
-                    .had_joined(tables.connection(), user, position)
+                    .can_be_referenced(tables.connection(), user, position)
             };
-            if !writer.is_named_by(value) && !user_named_by(value).map_or(Ok(false), had_joined)? {
+            if !writer.is_named_by(value)
+                && !user_named_by(value).map_or(Ok(false), can_be_referenced)?
+            {
                 return Err(Loss::ParentMissing.because(format!(
                     "{}({}) references a row of circlestore_users, which does not exist",
                     table.name_at(position),

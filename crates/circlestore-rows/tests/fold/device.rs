@@ -28,7 +28,7 @@ impl RosterView for Staff {
         Ok(user == MAY)
     }
 
-    fn had_joined(&self, _: &Connection, user: UserId, _: Position) -> Result<bool> {
+    fn can_be_referenced(&self, _: &Connection, user: UserId, _: Position) -> Result<bool> {
         Ok([BEN, CLEO, MAY].contains(&user))
     }
 }

@@ -191,8 +191,10 @@ pub fn invite(world: &mut World) -> Checked {
 }
 
 pub fn invite_from(world: &mut World, phone: usize, admin: bool, valid_for: Duration) -> Checked {
-    make_code(world, phone, valid_for, |device| {
-        device.invite("Ada", admin, valid_for)
+    let lapsed = world.checker.members.lapsed().next().filter(|_| !admin);
+    make_code(world, phone, valid_for, |device| match lapsed {
+        Some(user) => device.renew_invite(user, valid_for),
+        None => device.invite("Ada", admin, valid_for),
     })
 }
 

@@ -129,7 +129,7 @@ impl StatementWriter<'_> {
             ("author", _) if self.rng.u8(..8) > 0 => "circlestore_user()".into(),
             ("author" | "helper", _) => {
                 let which = pick(self.rng, &["min", "max"]);
-                format!("(SELECT {which}(id) FROM circlestore_users)")
+                format!("(SELECT {which}(id) FROM circlestore_people)")
             }
             ("id", true) => format!("'k{number}'"),
             ("high", _) => (number + 1).to_string(),

@@ -113,7 +113,8 @@ impl Goal {
                         .any(|code| members.is_live_code(*code) && acts(*code))
                     && !users.iter().any(|user| {
                         !members.is_suspended(*user)
-                            || members.is_invited(*user) && acts(DeviceId(user.0))
+                            || (members.unused(circlestore_protocol::CodeKind::Invite))
+                                .any(|(code, _, it)| it == *user && acts(code))
                     })
             }
             Self::Added {

@@ -217,7 +217,7 @@ impl Checker {
         }
         if let Some(expected) = &mut self.expected {
             self.members
-                .users_ever()
+                .people()
                 .try_for_each(|user| expected.add_user(user))?;
         }
         self.unconfirmed_keys.follow(position, &self.members);
@@ -236,6 +236,13 @@ impl Checker {
     fn note_recovery(&mut self, author: DeviceId, roster: &RosterChange) {
         let members = &mut self.members;
         let user = members.devices.get(&author).copied();
+        if let Change::Store(StoreChange::Invite {
+            invitee: circlestore_protocol::Invitee::Renewal { .. },
+            ..
+        }) = roster.change
+        {
+            self.diary.count("invite: renewed");
+        }
         if let Change::Store(StoreChange::Join { invite, .. }) = roster.change {
             for kind in [CodeKind::PaperKey, CodeKind::Replacement] {
                 if let Some((.., user)) = members.unused(kind).find(|(code, ..)| *code == invite) {
@@ -415,7 +422,7 @@ impl Checker {
         expected.format_6_from = self.format_6_from;
         self.standing_verdicts.clear();
         self.members
-            .users_ever()
+            .people()
             .try_for_each(|user| expected.add_user(user))?;
         self.members
             .circles

@@ -36,6 +36,8 @@ pub struct Members {
     admin_periods: BTreeMap<UserId, Vec<Range<u64>>>,
     pub custodian: Option<UserId>,
     ever_joined: BTreeSet<UserId>,
+    /// Each with whether her invite was for an admin.
+    ever_invited: BTreeMap<UserId, bool>,
     /// Who may create circles beside the admins, while not everyone may.
     pub creators: BTreeSet<UserId>,
     pub limits_creators: bool,
@@ -313,6 +315,7 @@ impl Members {
             StoreChange::Invite { invitee, .. } => match invitee {
                 Invitee::OwnDevice | Invitee::PaperKey => true,
                 Invitee::NewUser { .. } => is_admin,
+                Invitee::Renewal { user } => is_admin && self.lapsed().any(|it| it == *user),
                 Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
                     is_admin && *user != author && Some(*user) != self.custodian
                 }
@@ -404,7 +407,17 @@ impl Members {
                 let (user, kind) = match invitee {
                     Invitee::OwnDevice => (self.devices[&author], CodeKind::Link),
                     Invitee::PaperKey => (self.devices[&author], CodeKind::PaperKey),
-                    Invitee::NewUser { .. } => (UserId(keys.id().0), CodeKind::Invite),
+                    Invitee::NewUser { admin, .. } => {
+                        self.ever_invited.insert(UserId(keys.id().0), *admin);
+                        (UserId(keys.id().0), CodeKind::Invite)
+                    }
+                    // No circle has a place for her any longer.
+                    Invitee::Renewal { user } => {
+                        self.absent.retain(|place, _| place.1 != *user);
+                        self.barred.retain(|place| place.1 != *user);
+                        self.read_only.retain(|place| place.1 != *user);
+                        (*user, CodeKind::Invite)
+                    }
                     Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
                         (*user, CodeKind::Replacement)
                     }
@@ -1037,6 +1050,22 @@ impl Members {
     /// The custodian is a user from when she is named, though her key may never leave its safe.
     pub fn users_ever(&self) -> impl Iterator<Item = UserId> {
         self.ever_joined.iter().copied().chain(self.custodian)
+    }
+
+    /// Those whom a row can reference.
+    pub fn people(&self) -> impl Iterator<Item = UserId> {
+        let invited = self.ever_invited.keys().filter(|_| self.ranks.apply);
+        self.users_ever().chain(invited.copied())
+    }
+
+    /// Those whose invite can be renewed.
+    pub fn lapsed(&self) -> impl Iterator<Item = UserId> {
+        let members = self
+            .ever_invited
+            .iter()
+            .filter(|(_, admin)| !**admin && self.ranks.apply);
+        (members.map(|(user, _)| *user))
+            .filter(|it| !self.has_ever_joined(*it) && !self.is_invited(*it))
     }
 
     pub fn has_ever_joined(&self, user: UserId) -> bool {

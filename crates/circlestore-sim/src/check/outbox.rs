@@ -1001,6 +1001,16 @@ impl Checker {
             {
                 true
             }
+            // A renewal, for someone who has had another invite or has joined since it was asked for.
+            Made::Change { .. } if error == "Superseded" && item.kind == "invite" => {
+                let user = item.content["user"].as_str().and_then(|it| it.parse().ok());
+                let has_a_way_in = |it: &super::members::Members, user| {
+                    it.is_invited(user) || it.has_ever_joined(user)
+                };
+                user.is_some_and(|user| {
+                    (self.states_since(item.made_at).iter()).any(|(_, it)| has_a_way_in(it, user))
+                })
+            }
             Made::Change { .. } if error == "NeedsConsent" => {
                 members.consent.required_since(item.made_at)
                     || members.has_had_a_rank_since(item.made_at)

@@ -286,7 +286,7 @@ pub const MUTANTS: &[Mutant] = &[
         edit(PERMISSION, "if source == Source::KeptRow", "if false"),
     ]},
     Mutant { name: "strangers-can-be-referenced", breaks: Agreement, edits: &[
-        edit(PERMISSION, "user.is_some_and(|user| user.first_joined() <= position)", "true"),
+        edit(PERMISSION, "store.knew_of(user, position)", "true"),
     ]},
     Mutant { name: "managers-are-judged-as-of-now", breaks: Agreement, edits: &[
         edit(PERMISSION, "circle.into(), at)", "circle.into(), Rosters::NOW)"),

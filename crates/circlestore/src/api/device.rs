@@ -71,6 +71,11 @@ impl Device {
         let mut database = Database::open(storage.into(), entropy.clone())?;
         let settings = database.read(|it| it.settings())?.ok_or(Error::NotJoined)?;
         rebase::give_shown_rows_identities(&mut database, settings.seed.identity().id())?;
+        crate::storage::people::show_external_ids(
+            &mut database,
+            settings.store,
+            settings.seed.identity().id(),
+        )?;
         Ok(Self::new(database, &settings, entropy))
     }
 

@@ -5,11 +5,12 @@ use rusqlite::Connection;
 
 use crate::{Device, Result, storage::suspension};
 
-const SYSTEM_TABLES: [&str; 16] = [
+const SYSTEM_TABLES: [&str; 17] = [
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
     "circlestore_former_users",
+    "circlestore_people",
     "circlestore_devices",
     "circlestore_members",
     "circlestore_waiting",

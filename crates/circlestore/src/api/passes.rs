@@ -53,8 +53,7 @@ impl Device {
 
 /// Those of the users who have yet to use their invites, as far as this device knows.
 pub(super) fn invited_among(database: &Database, users: &[UserId]) -> Result<Vec<UserId>> {
-    // A user's id is that of her invite.
-    let sql = "SELECT 1 FROM circlestore_codes WHERE id = ? AND kind = 'invite'";
+    let sql = "SELECT 1 FROM circlestore__invitees WHERE id = ? AND until IS NULL";
     let mut invited = Vec::new();
     for &user in std::collections::BTreeSet::from_iter(users) {
         invited.extend(database.select(sql, [user.to_string()], |_| Ok(user))?);

@@ -6,7 +6,7 @@ use serde_json::json;
 /// The outbox's `kind` for a change.
 pub(crate) fn kind_of(intent: &Intent) -> &'static str {
     match intent {
-        Intent::Invite { .. } => CodeKind::Invite.name(),
+        Intent::Invite { .. } | Intent::Renew { .. } => CodeKind::Invite.name(),
         Intent::Link { .. } => CodeKind::Link.name(),
         Intent::PaperKey { .. } | Intent::Custodian { .. } => CodeKind::PaperKey.name(),
         Intent::Replace { .. } | Intent::ReplaceSafely { .. } => CodeKind::Replacement.name(),
@@ -54,6 +54,9 @@ pub(crate) fn describe(intent: &Intent) -> serde_json::Value {
             keys, name, admin, ..
         } => {
             json!({ "user": UserId::enrolled_by(keys.id()).to_string(), "name": Label::from(name.as_str()).name, "admin": admin })
+        }
+        Intent::Renew { keys, user, .. } => {
+            json!({ "user": user.to_string(), "code": keys.id().to_string(), "admin": false })
         }
         Intent::Link { keys, .. } | Intent::PaperKey { keys } => {
             json!({ "code": keys.id().to_string() })

@@ -2,12 +2,12 @@
 
 use circlestore_protocol::{
     Audience, CircleId, DeviceId, Invitee, Keyring, Position, PrincipalKind, Rejection, Right,
-    Role, Rosters, SealPurpose, UserId,
+    Role, Rosters, UserId,
 };
 use circlestore_rows::RosterView;
 use rusqlite::Connection;
 
-use super::{Sql, describe, kind_of, parsed};
+use super::{Sql, describe, kind_of, parsed, people};
 use crate::{AudienceState, Result};
 
 /// The rosters as this device last showed them, by which it judges its own undecided writes.
@@ -26,14 +26,13 @@ impl RosterView for ShownRosters {
         Ok(connection.prepare_cached(sql)?.exists(member)?)
     }
 
-    fn had_joined(
+    fn can_be_referenced(
         &self,
         connection: &Connection,
         user: UserId,
         _: Position,
     ) -> circlestore_rows::Result<bool> {
-        let sql = "SELECT 1 FROM circlestore_users WHERE id = ?1
-                   UNION ALL SELECT 1 FROM circlestore_former_users WHERE id = ?1";
+        let sql = "SELECT 1 FROM circlestore_people WHERE id = ?";
         Ok(connection.prepare_cached(sql)?.exists([user.to_string()])?)
     }
 }
@@ -221,15 +220,12 @@ impl<'a> Directory<'a> {
         id: UserId,
         viewer: DeviceId,
     ) -> Result<()> {
+        let label = people::label_of(rosters.store(), keyring, id);
         let Some(user) = rosters.store().user(id) else {
-            return Ok(());
+            return people::show_invitee(self.0, rosters.store(), id, label.as_ref());
         };
-        let name = keyring.text(
-            Audience::Store,
-            user.name.0,
-            SealPurpose::Name,
-            &user.name.1,
-        );
+        let name = label.as_ref().map(|it| &it.name);
+        let external_id = label.as_ref().and_then(|it| it.directory_id.as_ref());
         let safety_number = rosters.safety_number(id, viewer);
         self.0.run(
             "DELETE FROM circlestore__holds WHERE audience = 'store' AND user = ?",
@@ -248,7 +244,7 @@ impl<'a> Directory<'a> {
                 [id.to_string()],
             )?;
             self.0.run(
-                "INSERT OR REPLACE INTO circlestore_users VALUES (?, ?, ?, ?, ?, ?, ?)",
+                "INSERT OR REPLACE INTO circlestore_users VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
                 (
                     id.to_string(),
                     name,
@@ -257,6 +253,7 @@ impl<'a> Directory<'a> {
                     user.has(Right::CreateCircles, Rosters::NOW),
                     user.keys_changed().map(|at| at.0.cast_signed()),
                     &safety_number,
+                    external_id,
                 ),
             )?;
         } else {
@@ -265,10 +262,11 @@ impl<'a> Directory<'a> {
                 [id.to_string()],
             )?;
             self.0.run(
-                "REPLACE INTO circlestore_former_users VALUES (?, ?)",
-                (id.to_string(), name),
+                "REPLACE INTO circlestore_former_users VALUES (?, ?, ?)",
+                (id.to_string(), name, external_id),
             )?;
         }
+        people::show_invitee(self.0, rosters.store(), id, label.as_ref())?;
         for device in &user.principals {
             if rosters.store().acting_user(*device, Rosters::NOW).is_ok() {
                 let joined = rosters
@@ -313,20 +311,8 @@ impl<'a> Directory<'a> {
                 )
                 .map(drop);
         };
-        let (name, admin) = match &**invitee {
-            Invitee::NewUser { admin, epoch, name } => (Some((*epoch, name)), *admin),
-            Invitee::OwnDevice
-            | Invitee::PaperKey
-            | Invitee::Replacement { .. }
-            | Invitee::SafeReplacement { .. }
-            | Invitee::Custodian { .. } => {
-                let user = rosters.store().user(code.user);
-                (user.map(|user| (user.name.0, &user.name.1)), false)
-            }
-        };
-        let name = name.and_then(|(epoch, name)| {
-            keyring.text(Audience::Store, epoch, SealPurpose::Name, name)
-        });
+        let admin = matches!(**invitee, Invitee::NewUser { admin: true, .. });
+        let name = people::label_of(rosters.store(), keyring, code.user).map(|it| it.name);
         let expires = i64::try_from(*expires).ok().filter(|_| !code.is_lasting());
         self.0
             .run(
@@ -430,8 +416,7 @@ impl<'a> Directory<'a> {
     /// The users whose names were sealed with a key that this device did not have.
     pub fn nameless_users(&self) -> Result<Vec<UserId>> {
         self.0.select(
-            "SELECT id FROM circlestore_users WHERE name IS NULL
-             UNION ALL SELECT id FROM circlestore_former_users WHERE name IS NULL",
+            "SELECT id FROM circlestore_people WHERE name IS NULL",
             [],
             |row| parsed(row, 0),
         )
@@ -451,6 +436,7 @@ impl<'a> Directory<'a> {
         self.0.clear(&[
             "users",
             "former_users",
+            "_invitees",
             "devices",
             "codes",
             "settings",

@@ -93,7 +93,11 @@ impl Lanes {
                 let (needs, concerns) = matters_of_change(task, intent, created);
                 (Lane::Changes, needs, concerns)
             }
-            (Task::Code(code), _) => (Lane::Changes, Vec::new(), vec![Matter::Code(code.id())]),
+            (Task::Code(code), _) => {
+                let first = code.renewed_user().map(|it| DeviceId(it.0));
+                let codes = [code.id()].into_iter().chain(first);
+                (Lane::Changes, Vec::new(), codes.map(Matter::Code).collect())
+            }
             (Task::Write(_) | Task::Migrate(_), _) => {
                 let circles = || task.written().into_iter().filter_map(Audience::circle);
                 let needs = circles().map(Matter::RosterOf).chain([Matter::Rights]);
@@ -134,7 +138,7 @@ fn is_urgent(intent: &Intent, owner: Owner) -> bool {
 
 /// An urgent change would be refused if it came before the item that makes a circle or a code which it names.
 fn what_it_names(intent: &Intent) -> Vec<Matter> {
-    // A user's id is that of her invite.
+    // A user's id is that of her first invite.
     let invite = |user: &UserId| Matter::Code(DeviceId(user.0));
     match (intent, intent.revocation()) {
         (Intent::Remove { circle, users, .. }, _) => {

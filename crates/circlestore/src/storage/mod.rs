@@ -39,6 +39,7 @@ mod new_code;
 pub(crate) mod outbox;
 mod overlay;
 pub(crate) mod overtaken;
+pub(crate) mod people;
 pub(crate) mod places;
 pub(crate) mod questioned;
 pub(crate) mod rebase;

@@ -27,6 +27,7 @@ pub(crate) enum CodeHolder {
     SafeReplacement(UserId),
     /// Any of those, with the list of rosters that relays are to keep for the code.
     WithList(Box<Self>, Bytes),
+    Renewal(UserId),
 }
 
 impl NewCode {
@@ -62,6 +63,7 @@ impl NewCode {
             CodeHolder::Replacement(user) | CodeHolder::SafeReplacement(user) => Some(user),
             CodeHolder::OwnDevice
             | CodeHolder::NewUser { .. }
+            | CodeHolder::Renewal(_)
             | CodeHolder::PaperKey
             | CodeHolder::Custodian(_) => None,
         }
@@ -69,14 +71,25 @@ impl NewCode {
 
     /// Whether it is an invite for a new user who will be no admin.
     pub fn invites_a_member(&self) -> bool {
-        matches!(self.intent(0), Intent::Invite { admin: false, .. })
+        matches!(
+            self.intent(0),
+            Intent::Invite { admin: false, .. } | Intent::Renew { .. }
+        )
+    }
+
+    /// The user whose invite it renews.
+    pub fn renewed_user(&self) -> Option<UserId> {
+        match self.intent(0) {
+            Intent::Renew { user, .. } => Some(user),
+            _ => None,
+        }
     }
 
     pub fn kind(&self) -> CodeKind {
         match self.holder {
             CodeHolder::WithList(ref holder, _) => self.held_by(holder).kind(),
             CodeHolder::OwnDevice => CodeKind::Link,
-            CodeHolder::NewUser { .. } => CodeKind::Invite,
+            CodeHolder::NewUser { .. } | CodeHolder::Renewal(_) => CodeKind::Invite,
             CodeHolder::PaperKey | CodeHolder::Custodian(_) => CodeKind::PaperKey,
             CodeHolder::Replacement(_) | CodeHolder::SafeReplacement(_) => CodeKind::Replacement,
         }
@@ -93,6 +106,11 @@ impl NewCode {
                 expires,
                 name,
                 admin,
+            },
+            CodeHolder::Renewal(user) => Intent::Renew {
+                keys,
+                expires,
+                user,
             },
             CodeHolder::PaperKey => Intent::PaperKey { keys },
             CodeHolder::Replacement(user) => Intent::Replace {

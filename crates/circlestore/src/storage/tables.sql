@@ -97,8 +97,27 @@ CREATE TABLE circlestore_users (
   creates_circles INTEGER NOT NULL DEFAULT FALSE,
   keys_changed    INTEGER,
   safety_number   TEXT
+, external_id TEXT) WITHOUT ROWID;
+CREATE TABLE circlestore_former_users (id TEXT PRIMARY KEY, name TEXT, external_id TEXT) WITHOUT ROWID;
+-- Those who have been invited and have not joined. See people.rs.
+CREATE TABLE circlestore__invitees (
+  id          TEXT PRIMARY KEY,
+  name        TEXT,
+  external_id TEXT,
+  sealed_id   TEXT,
+  since       INTEGER NOT NULL,
+  until       INTEGER
 ) WITHOUT ROWID;
-CREATE TABLE circlestore_former_users (id TEXT PRIMARY KEY, name TEXT) WITHOUT ROWID;
+CREATE INDEX circlestore__users_by_external_id ON circlestore_users (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__former_users_by_external_id ON circlestore_former_users (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__invitees_by_external_id ON circlestore__invitees (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__invitees_by_sealed_id ON circlestore__invitees (sealed_id) WHERE sealed_id IS NOT NULL;
+CREATE VIEW circlestore_people AS
+  SELECT id, name, external_id, 'joined' AS state FROM circlestore_users
+  UNION ALL
+  SELECT id, name, external_id, 'former' FROM circlestore_former_users
+  UNION ALL
+  SELECT id, name, external_id, iif(until IS NULL, 'invited', 'lapsed') FROM circlestore__invitees;
 CREATE TABLE circlestore_devices (
   id        TEXT PRIMARY KEY,
   user      TEXT NOT NULL,
@@ -152,7 +171,7 @@ CREATE VIEW circlestore_waiting AS
   SELECT circle, member.user, role, waiting AS reason, coalesce(known.name, invite.name) AS name
   FROM circlestore__members AS member
   LEFT JOIN circlestore_users AS known ON known.id = member.user
-  LEFT JOIN circlestore_codes AS invite ON invite.id = member.user
+  LEFT JOIN circlestore__invitees AS invite ON invite.id = member.user
   WHERE waiting IS NOT NULL
   UNION ALL
   SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;

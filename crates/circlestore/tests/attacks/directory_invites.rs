@@ -8,15 +8,12 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{
-    Device, Entropy, Invitation, SystemEntropy, UserId,
-    staff::{Listing, Remark},
-};
+use circlestore::{Device, Entropy, Invitation, SystemEntropy, UserId, staff::Listing};
 use rusqlite::Connection;
 
 use crate::{
     false_resumes::steal_a_device_of_adas,
-    stage::{SCHEMA, Stage, new_store},
+    stage::{SCHEMA, Stage, column, new_store},
 };
 
 const TODAY_MS: u64 = 1_800_000_000_000;
@@ -82,7 +79,15 @@ fn renewed(starts_from_a_snapshot: bool) -> Vec<(String, String)> {
     stage.relay.set_unix_ms(TOMORROW_MS);
     stage.sync(&[&ada, &runner, &runner]);
     let plan = plan(&runner);
-    let former = Remark::HadUserId(UserId::enrolled_by(codes[0].1.id()));
-    assert!(plan.remarks.contains(&("Dan".into(), former)));
+    (runner.queue_directory(&plan, Invitation::WEEK)).unwrap();
+    stage.sync(&[&runner]);
+    let invited = column(
+        &runner,
+        "SELECT user FROM circlestore_codes WHERE kind = 'invite'",
+    );
+    assert_eq!(
+        invited,
+        [UserId::enrolled_by(codes[0].1.id()).to_string().into()]
+    );
     plan.invites
 }

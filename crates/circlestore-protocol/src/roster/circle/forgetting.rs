@@ -81,9 +81,10 @@ impl CircleRoster {
             let start = period.from.max(user.first_joined());
             user.first_keys_at(start).filter(|_| start <= position)
         });
-        self.is_barred(user, position)
+        (self.is_barred(user, position) || store.is_from_an_ended_invite(user, period, position))
             .then_some(NO_KEYS)
             .or(first_keys)
+            .or_else(|| store.renewal_keys(user, position))
     }
 
     /// Forgets what had ended by `horizon`, for a snapshot at `position`.

@@ -408,13 +408,16 @@ impl CircleRoster {
                 return false;
             };
             let is_recent = |loss: &Position| opened.max(period.from) < *loss && *loss <= position;
+            if store.renewed_invites_ended(*id).any(|at| is_recent(&at)) {
+                return true;
+            }
             let Some(user) = store.user(*id) else {
                 // An invite that was cancelled or suspended may have been given the key.
                 return store
-                    .invite_of(*id)
+                    .invite_at(*id, position)
                     .and_then(|code| code.span.until)
                     .into_iter()
-                    .chain(store.suspension_changes(DeviceId(id.0)))
+                    .chain(store.suspension_changes(store.invite_id_at(*id, position)))
                     .any(|at| is_recent(&at));
             };
             // The devices that she has had since a replacement have never held it.
@@ -731,9 +734,9 @@ impl CircleRoster {
         Vec::new()
     }
 
-    /// Begins a new membership period, in the same role, for a user who was waiting.
-    fn take_back(&mut self, store: &StoreRoster, user: UserId, position: Position) {
-        // That her old devices were revoked shows only through her old period, which ends here.
+    /// Comes before the end of a period that no removal ends. That its user's devices or invite were revoked shows only
+    /// through that period.
+    fn close_epoch_after_losses(&mut self, store: &StoreRoster, position: Position) {
         let opened = self
             .record
             .epochs
@@ -742,6 +745,11 @@ impl CircleRoster {
         if opened.is_some_and(|opened| self.lost_a_device(store, opened, position)) {
             self.record.epochs.close(position);
         }
+    }
+
+    /// Begins a new membership period, in the same role, for a user who was waiting.
+    fn take_back(&mut self, store: &StoreRoster, user: UserId, position: Position) {
+        self.close_epoch_after_losses(store, position);
         self.touched.push(user);
         let Membership { periods, pass, .. } = self.members.get_or_default(user);
         *pass = None;

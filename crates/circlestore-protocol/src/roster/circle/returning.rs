@@ -65,13 +65,18 @@ impl CircleRoster {
 
     /// Where a reinstated user had been revoked, if the circle opened an epoch while she was out. She then has no place in
     /// it, since its members have gone on without her. An admin could otherwise let her read what they have written.
+    /// The same goes for a place that was kept for an invite which has since been renewed.
     pub(in crate::roster) fn left_behind_at(
         &self,
         store: &StoreRoster,
         user: UserId,
         position: Position,
     ) -> Option<Position> {
-        let absence = self.absence_that_ends(store, user, self.period_at(user, position)?)?;
+        let period = self.period_at(user, position)?;
+        if let Some(renewal) = store.renewal_after(user, period.from) {
+            return Some(renewal).filter(|it| *it <= position);
+        }
+        let absence = self.absence_that_ends(store, user, period)?;
         absence.had_ended_by(position).then_some(absence.from)
     }
 
@@ -82,9 +87,8 @@ impl CircleRoster {
         user: UserId,
         period: Period,
     ) -> Period {
-        let until = self
-            .absence_that_ends(store, user, period)
-            .map(|it| it.from);
+        let until = (store.renewal_after(user, period.from))
+            .or_else(|| Some(self.absence_that_ends(store, user, period)?.from));
         period.within(Period { until, ..period })
     }
 
@@ -103,7 +107,18 @@ impl CircleRoster {
     /// Ends the periods of those who were left behind, before a snapshot can forget the epoch that shows it. Every change
     /// to the circle begins with this.
     pub(super) fn drop_those_left_behind(&mut self, store: &StoreRoster, position: Position) {
-        for user in store.reinstated_users() {
+        let is_renewed = |user: &UserId| {
+            (self.period_at(*user, position))
+                .is_some_and(|it| store.is_from_an_ended_invite(*user, it, position))
+        };
+        let renewed = Vec::from_iter(self.members.keys().copied().filter(is_renewed));
+        if !renewed.is_empty() {
+            self.close_epoch_after_losses(store, position);
+        }
+        for &user in &renewed {
+            self.members.get_or_default(user).pass = None;
+        }
+        for user in store.reinstated_users().chain(renewed) {
             if self.left_behind_at(store, user, position).is_some() {
                 self.touched.push(user);
                 let membership = self.members.get_or_default(user);

@@ -348,7 +348,10 @@ impl KeptLink {
             Invitee::Replacement { user } | Invitee::SafeReplacement { user } => {
                 store.is_admin(*user)
             }
-            Invitee::OwnDevice | Invitee::PaperKey | Invitee::Custodian { .. } => false,
+            Invitee::OwnDevice
+            | Invitee::PaperKey
+            | Invitee::Custodian { .. }
+            | Invitee::Renewal { .. } => false,
         };
         let change = &roster.change;
         let is_snapshot = matches!(change, Change::Snapshot(_));

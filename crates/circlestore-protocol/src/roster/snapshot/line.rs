@@ -288,10 +288,12 @@ impl<'a> Signers<'a> {
         )?;
         let is_named = |first_keys| self.tags.contains(&self.tag(id, first_keys, link.since));
         // Whoever lets in an invited person without a pass cannot name her keys. That holds only for
-        // the keys with which she then joins, and not for those of a replacement code.
+        // the keys with which she then joins by that invite, and not for those of a replacement code.
         let has_joined_once =
             (user.span_at(link.position)).is_some_and(|it| it.from == user.first_joined());
-        let was_invited = self.audience != Audience::Store && has_joined_once && is_named(None);
+        let was_invited = self.audience != Audience::Store
+            && has_joined_once
+            && is_named(self.store.renewal_keys(id, Rosters::NOW));
         let first_keys = user.first_keys_at(link.position);
         require(
             first_keys.is_some() && is_named(first_keys)
@@ -344,6 +346,7 @@ impl<'a> Signers<'a> {
                 *user
             }
             Invitee::NewUser { .. }
+            | Invitee::Renewal { .. }
             | Invitee::Replacement { .. }
             | Invitee::SafeReplacement { .. }
             | Invitee::OwnDevice

@@ -185,7 +185,7 @@ impl Rosters {
             let let_in = BTreeSet::from_iter(self.let_in(circle, users, passes, position));
             let keys_of = |user| {
                 if let_in.contains(user) {
-                    keys_of(user)
+                    keys_of(user).or_else(|| self.store.renewal_keys(*user, position))
                 } else {
                     Some(NO_KEYS)
                 }

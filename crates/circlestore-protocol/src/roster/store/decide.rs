@@ -79,6 +79,13 @@ impl StoreRoster {
                 has_author_gained()
                     || self.rules().proposals_suspend && self.has_new_descendant(devices, seen)
             }
+            Change::Store(StoreChange::Invite {
+                invitee: Invitee::Renewal { user },
+                ..
+            }) => {
+                let latest = self.invite_at(*user, position);
+                has_author_gained() || latest.is_some_and(|it| it.span.until > Some(seen))
+            }
             Change::Store(
                 StoreChange::Invite { .. }
                 | StoreChange::Grant { granted: false, .. }
@@ -342,6 +349,10 @@ impl StoreRoster {
             Invitee::NewUser { epoch, name, .. } => {
                 require(self.is_admin(maker), Rejection::NotPermitted)?;
                 check_name(epoch, name)
+            }
+            Invitee::Renewal { user } => {
+                require(self.is_admin(maker), Rejection::NotPermitted)?;
+                self.decide_renewal(*user)
             }
             // New circles are wrapped for the custodian unasked, so her keys are never an admin's
             // to choose again.

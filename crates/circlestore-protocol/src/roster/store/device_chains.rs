@@ -53,7 +53,7 @@ impl StoreRoster {
         let has_code = |id: &DeviceId| self.principal(*id).is_some();
         let has_custodian = self.custodian.is_none_or(|user| self.user(user).is_some());
         require(
-            self.unused.iter().all(has_code) && has_custodian,
+            self.unused.iter().all(has_code) && has_custodian && self.has_sound_renewals(),
             Denial::Invalid,
         )?;
 
@@ -97,8 +97,10 @@ impl StoreRoster {
         let is_replacement = code.code_kind() == Some(CodeKind::Replacement);
         let ends_at_joining = || {
             let joined = self.user(code.user).map(User::first_joined);
-            code.user == UserId::enrolled_by(id)
-                && joined.is_none_or(|at| code.span.until == Some(at))
+            let is_her_latest = self.invite_id_at(code.user, Rosters::NOW) == id;
+            (code.user == UserId::enrolled_by(id) && !is_renewal(code)
+                || self.is_listed_renewal(code.user, id))
+                && (!is_her_latest || joined.is_none_or(|at| code.span.until == Some(at)))
         };
         is_signed
             && if is_replacement {
@@ -137,7 +139,8 @@ impl StoreRoster {
                 is_enrolled_by(principal.keys) && sponsor.is_some_and(is_by_the_founder)
             } else {
                 let is_founders = principal.keys.store() == store && is_enrolled_by(principal.keys);
-                let is_invited = principal.invite_keys().is_some_and(is_enrolled_by);
+                let is_invited = (principal.invite_keys())
+                    .is_some_and(|it| it.id() == self.invite_id_at(principal.user, Rosters::NOW));
                 principal.is_device() && (from > user.first_joined() || is_invited || is_founders)
             };
             may_be_first && user.first_keys_at(from) == Some(principal.keys.fingerprint())
@@ -194,6 +197,7 @@ impl StoreRoster {
                 && self.users().all(is_new_user)
                 && self.principals().all(keeps_principal)
                 && earlier.principals().all(has_lost)
+                && self.keeps_renewals_of(earlier)
                 && self.keeps_migrations_of(earlier)
                 && self.keeps_ranks_of(earlier, known)
                 && self
@@ -211,4 +215,8 @@ impl StoreRoster {
 
 fn is_custodians_key(code: &Principal) -> bool {
     matches!(&code.kind, PrincipalKind::Invite { invitee, .. } if matches!(**invitee, Invitee::Custodian { .. }))
+}
+
+fn is_renewal(code: &Principal) -> bool {
+    matches!(&code.kind, PrincipalKind::Invite { invitee, .. } if matches!(**invitee, Invitee::Renewal { .. }))
 }

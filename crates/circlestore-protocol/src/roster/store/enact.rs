@@ -71,6 +71,12 @@ impl StoreRoster {
                     Invitee::OwnDevice | Invitee::PaperKey => actor(),
                     Invitee::NewUser { .. } => UserId::enrolled_by(keys.id()),
                     Invitee::Replacement { user } | Invitee::SafeReplacement { user } => *user,
+                    Invitee::Renewal { user } => {
+                        let marks = self.mark_invite(*user);
+                        marks.is_revoked = false;
+                        marks.renewals.push(keys.id());
+                        *user
+                    }
                     Invitee::Custodian { epoch, name } => {
                         let user = *self.custodian.insert(UserId::enrolled_by(keys.id()));
                         self.users
@@ -228,6 +234,13 @@ impl StoreRoster {
                 if admin {
                     self.grant(user, Right::Admin, position);
                 }
+            }
+            Invitee::Renewal { .. } => {
+                let (epoch, name) = self
+                    .name_of(user)
+                    .expect("a renewal follows a first invite");
+                let new = User::new((epoch, name.clone()), keys, position);
+                self.users.insert(user, new);
             }
             Invitee::Replacement { .. } | Invitee::SafeReplacement { .. } => {
                 self.user_mut(user).come_back(keys, position);

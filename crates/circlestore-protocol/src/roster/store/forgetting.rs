@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::StoreRoster;
 use crate::{
     CodeKind, Denial, DeviceId, Epoch, Invitee, Position, Principal, PrincipalKind, SnapshotTerms,
-    denial::require,
+    UserId, denial::require,
 };
 
 impl StoreRoster {
@@ -68,8 +68,8 @@ impl StoreRoster {
         let is_for_ever =
             self.was_ever_admin(principal.user) || self.custodian == Some(principal.user);
         // A circle may still list, or remove, someone who never used her invite.
-        let is_cancelled_invite =
-            principal.code_kind() == Some(CodeKind::Invite) && self.user(principal.user).is_none();
+        let is_cancelled_invite = principal.code_kind() == Some(CodeKind::Invite)
+            && (self.user(principal.user).is_none() || self.is_renewed(principal.user));
         // Further copies of the same original must learn which writes this one took along.
         let original = principal.origin.as_ref().map(|origin| origin.original);
         let may_have_siblings =
@@ -86,6 +86,12 @@ impl StoreRoster {
     pub(in crate::roster) fn forget(&mut self, terms: &SnapshotTerms) {
         for id in &terms.forgets {
             let user = self.principal(*id).map(|principal| principal.user);
+            let holder = UserId::enrolled_by(*id);
+            if self.rules().ids_begin_with_the_invite
+                && let Some(invited_at) = self.first_invite(holder).map(|it| it.span.from)
+            {
+                self.mark_invite(holder).invited_at = Some(invited_at);
+            }
             self.principals.remove(*id);
             self.consent.forget(*id);
             if let Some(user) = user.and_then(|user| self.users.get_mut(user)) {

@@ -6,6 +6,7 @@ mod enact;
 mod encoding;
 mod forgetting;
 mod invite_marks;
+mod invites;
 mod lineage;
 mod migrations;
 mod provisional;
@@ -387,25 +388,6 @@ impl StoreRoster {
 
     pub(super) fn has_user(&self, user: UserId, position: Position) -> bool {
         self.span_of(user, position).is_some()
-    }
-
-    /// The invite that will enrol, or has enrolled, a user.
-    pub(super) fn invite_of(&self, user: UserId) -> Option<&Principal> {
-        self.principal(DeviceId(user.0))
-            .filter(|code| code.code_kind() == Some(CodeKind::Invite))
-    }
-
-    /// Whether someone had joined, or been invited, before a position.
-    pub(super) fn knew_of(&self, user: UserId, position: Position) -> bool {
-        let joined = self.user(user).map(User::first_joined);
-        let invited = self.invite_of(user).map(|code| code.span.from);
-        joined.into_iter().chain(invited).any(|at| at < position)
-    }
-
-    /// Whether someone held an unused invite at a position, and so was no user yet.
-    pub(super) fn is_invited(&self, user: UserId, position: Position) -> bool {
-        self.invite_of(user)
-            .is_some_and(|code| code.span.holds(position))
     }
 }
 

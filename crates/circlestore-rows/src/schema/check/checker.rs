@@ -106,10 +106,18 @@ impl SchemaChecker {
         }
         let (mut steps, mut taken) = (Vec::<InstallStep>::new(), 0);
         let mut confinement = Confinement::default();
+        let mut format = rules.format;
         if report.is_clean() {
             steps = install::steps(&draft, Stars::Kept);
             taken = install::storage_steps(&draft, &draft.storage[..settled]).count();
-            let footprints = progress.rehearsal.run(&draft, &steps, taken, &mut report);
+            let mut footprints =
+                (progress.rehearsal).run(&draft, &steps, (taken, format), &mut report);
+            // A first schema does not say which format's system tables it was written for.
+            if position == Position::START && !report.is_clean() {
+                report = ProblemReport::default();
+                format = StoreFormat::NEWEST;
+                footprints = (progress.rehearsal).run(&draft, &steps, (taken, format), &mut report);
+            }
             confinement =
                 schema
                     .confinement
@@ -121,7 +129,9 @@ impl SchemaChecker {
         let listed = install::steps(&draft, Stars::Listed);
         if listed.iter().zip(&steps).any(|(a, b)| a.sql != b.sql) {
             let mut report = ProblemReport::default();
-            progress.rehearsal.run(&draft, &listed, taken, &mut report);
+            progress
+                .rehearsal
+                .run(&draft, &listed, (taken, format), &mut report);
             if report.is_clean() {
                 steps = listed;
             }

@@ -4,6 +4,8 @@
 //! write to the trigger's table. Such a schema should never reach the log. What SQLite reports
 //! while it compiles is kept for `confinement`.
 
+use circlestore_protocol::StoreFormat;
+
 use std::collections::btree_map::Entry;
 
 use circlestore_protocol::Position;
@@ -59,12 +61,26 @@ const SYSTEM_TABLES: [(&str, &str); 14] = [
     ("circlestore_devices", "id, user, joined, linked_by"),
 ];
 
+/// Those of a format. A further column could make a name in an older view ambiguous.
+fn system_tables(format: StoreFormat) -> impl Iterator<Item = (&'static str, String)> {
+    let has_external_ids = format.rules().ids_begin_with_the_invite;
+    let people = has_external_ids.then_some(("circlestore_people", "id, name, external_id, state"));
+    (SYSTEM_TABLES.into_iter().chain(people)).map(move |(name, columns)| {
+        match has_external_ids && name.ends_with("_users") {
+            true => (name, format!("{columns}, external_id")),
+            false => (name, columns.into()),
+        }
+    })
+}
+
 /// The database in which installations are tried. It keeps the steps of migrations that have been
 /// accepted.
 pub(in crate::schema) struct Rehearsal {
     scratch: Scratch,
     /// How many steps it keeps.
     kept: Option<usize>,
+    /// The format whose system tables it has.
+    format: Option<StoreFormat>,
 }
 
 impl Rehearsal {
@@ -72,6 +88,7 @@ impl Rehearsal {
         Self {
             scratch: Scratch::new(),
             kept: None,
+            format: None,
         }
     }
 
@@ -80,7 +97,7 @@ impl Rehearsal {
         &mut self,
         draft: &DeclaredSchema,
         steps: &[InstallStep],
-        settled: usize,
+        (settled, format): (usize, StoreFormat),
         report: &mut ProblemReport,
     ) -> Footprints {
         let mut attempt = |at, outcome: Result<(), SqliteRefusal>| {
@@ -89,8 +106,13 @@ impl Rehearsal {
             }
         };
         let kept = self.kept.replace(settled);
-        if kept.is_none() {
-            attempt(0, create_system_tables(&self.scratch));
+        let earlier = self.format.replace(format);
+        if earlier != Some(format) {
+            attempt(
+                0,
+                earlier.map_or(Ok(()), |it| drop_system_tables(&self.scratch, it)),
+            );
+            attempt(0, create_system_tables(&self.scratch, format));
         }
         steps[kept.unwrap_or(0)..settled]
             .iter()
@@ -322,25 +344,33 @@ fn check_dropped_columns(scratch: &Scratch, table: &Table) -> Result<(), SqliteR
 }
 
 /// As views, so that a trigger that writes to one does not compile.
-fn create_system_tables(scratch: &Scratch) -> Result<(), SqliteRefusal> {
-    SYSTEM_TABLES.iter().try_for_each(|(name, columns)| {
+fn create_system_tables(scratch: &Scratch, format: StoreFormat) -> Result<(), SqliteRefusal> {
+    system_tables(format).try_for_each(|(name, columns)| {
         let nulls = vec!["NULL"; columns.split(',').count()].join(", ");
         scratch.run(&format!("CREATE VIEW {name} ({columns}) AS SELECT {nulls}"))
     })
 }
 
+fn drop_system_tables(scratch: &Scratch, format: StoreFormat) -> Result<(), SqliteRefusal> {
+    system_tables(format).try_for_each(|(name, _)| scratch.run(&format!("DROP VIEW {name}")))
+}
+
 /// Lets SQLite resolve views and triggers, but does not let a definition name a system table as its
-/// own.
+/// own. A text of the history has no `format`, and a first schema always has the first. Either set of system tables will do for those.
 pub(in crate::schema) fn with_system_tables(
     scratch: &Scratch,
-    work: impl FnOnce() -> Result<(), SqliteRefusal>,
+    format: Option<StoreFormat>,
+    work: impl Fn() -> Result<(), SqliteRefusal>,
 ) -> Result<(), SqliteRefusal> {
-    create_system_tables(scratch)?;
-    let outcome = work();
-    SYSTEM_TABLES
-        .iter()
-        .try_for_each(|(name, _)| scratch.run(&format!("DROP VIEW {name}")))?;
-    outcome
+    let attempt = |format| {
+        create_system_tables(scratch, format)?;
+        let outcome = work();
+        drop_system_tables(scratch, format).and(outcome)
+    };
+    match format.filter(|it| *it > StoreFormat::FIRST) {
+        Some(format) => attempt(format),
+        None => attempt(StoreFormat::NEWEST).or_else(|_| attempt(StoreFormat::EIGHT)),
+    }
 }
 
 /// The UPDATE sets every column, and so fires every trigger that some UPDATE could.

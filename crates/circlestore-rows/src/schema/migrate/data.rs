@@ -180,7 +180,7 @@ impl StatementReader {
         let compile = || self.scratch.compile(statement.text()).map(drop);
         // Only a view or a trigger can lead it to a system table, and creating those takes a while.
         let compiled = match self.scratch.has_views_or_triggers()? {
-            true => with_system_tables(&self.scratch, compile),
+            true => with_system_tables(&self.scratch, self.rules.map(|it| it.format), compile),
             false => compile(),
         };
         hidden

@@ -106,7 +106,8 @@ impl StatementReader {
         let table = &self.draft.tables[index].table;
         self.scratch.run("SAVEPOINT altered")?;
         let alter = || self.scratch.run(statement.text());
-        let altered = is_alteration.then(|| with_system_tables(&self.scratch, alter));
+        let altered = is_alteration
+            .then(|| with_system_tables(&self.scratch, self.rules.map(|it| it.format), alter));
         let create = self.scratch.definition("table", &table.name);
         let columns = self.scratch.columns(&table.name);
         self.take_back("altered")?;

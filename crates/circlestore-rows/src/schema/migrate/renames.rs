@@ -32,7 +32,9 @@ impl StatementReader {
         position: Position,
     ) -> Result<(), SqliteRefusal> {
         self.limit_expansion()?;
-        with_system_tables(&self.scratch, || self.scratch.run(statement.text()))?;
+        with_system_tables(&self.scratch, self.rules.map(|it| it.format), || {
+            self.scratch.run(statement.text())
+        })?;
 
         let (at, rest) = (statement.at(), statement.after(head.name_index));
         let from_end = |back: usize| rest.name(rest.tokens.len().saturating_sub(back));

@@ -293,6 +293,11 @@ impl Planner<'_> {
     fn note_pass(&mut self, id: &str, user: UserId, circle: Option<&KnownCircle<'_>>) {
         if let Some(pass) = circle.and_then(|it| it.roster.awaited_pass(user))
             && self.is_present(user)
+            && circle.is_some_and(|it| {
+                it.roster
+                    .waiting_for(self.rosters.store(), user, Rosters::NOW)
+                    .is_some()
+            })
         {
             self.plan.passes.push((id.to_owned(), user, pass.keys));
             if !self.rosters.is_invited(user) {

@@ -5,6 +5,7 @@
 
 mod circles;
 pub(crate) mod history;
+mod invites;
 mod leavers;
 mod names;
 mod plan;
@@ -55,7 +56,7 @@ pub struct Options {
     pub grace: Duration,
     /// Invite a listed person although someone has revoked her last invite.
     pub invites_again: bool,
-    /// Take an id with another name for the same person. Otherwise she gains nothing, since it may be someone else's now.
+    /// Take an id with another given name for the same person. Otherwise she gains nothing, since it may be someone else's now.
     pub trusts_new_names: bool,
 }
 
@@ -156,13 +157,15 @@ impl Device {
     pub fn directory_codes(&self) -> Result<Vec<(String, Code)>> {
         self.lock_current()?.read(|database| {
             let keys = database.keys();
-            let people = present::people(&keys.load_rosters(self.store())?, &keys.load_keyring()?)?;
+            let rosters = keys.load_rosters(self.store())?;
+            let people = present::people(&rosters, &keys.load_keyring()?)?;
             let invited = people.iter().filter(|it| it.inviter.is_some());
             let invited = BTreeSet::from_iter(invited.map(|it| it.user));
             let mut unused = Vec::new();
             for (person, text) in kept_codes(database)? {
                 let code: Code = text.parse()?;
-                if invited.contains(&UserId::enrolled_by(code.id())) {
+                let logged = rosters.store().principal(code.id());
+                if logged.is_some_and(|it| it.span.until.is_none() && invited.contains(&it.user)) {
                     unused.push((person, code));
                 }
             }
@@ -200,10 +203,11 @@ impl Device {
         let known = plan.rosters.knowledge_for_codes(None);
         for (person, name) in &plan.invites {
             let (name, admin) = (label(name, person)?, false);
-            let holder = CodeHolder::NewUser { name, admin };
+            let renewed = plan.renewals.get(person).copied();
+            let holder = renewed.map_or(CodeHolder::NewUser { name, admin }, CodeHolder::Renewal);
             let draft = self.draft_code_in(database, terms.clone(), holder, &known)?;
             codes.insert(person.clone(), draft.code().to_string());
-            users.push(UserId::enrolled_by(draft.id()));
+            users.push(renewed.unwrap_or(UserId::enrolled_by(draft.id())));
             let id = self.next_id(database);
             membership::push_code(database, id, draft)?;
         }

@@ -10,12 +10,12 @@ use circlestore_protocol::{
 use super::{
     Listing, Options,
     history::DirectoryHistory,
-    names::{label, name_key},
-    present::{self, EndedInvite, Enrolled},
+    names::{is_same_person, label, name_key},
+    present::{self, Enrolled},
 };
 use crate::{
     Error, Result,
-    storage::{Database, Sql, parsed},
+    storage::{Database, Sql, parsed, people},
 };
 
 /// The changes that would make a store match a [`Listing`].
@@ -39,6 +39,8 @@ pub struct Plan {
     pub affected: BTreeSet<String>,
     /// The ids of a leaver and of a new person who have one name.
     pub renumbered: Vec<(String, String)>,
+    /// The user ids of those among `invites` who have one already.
+    pub(super) renewals: BTreeMap<String, UserId>,
     pub(super) circles: Vec<CirclePlan>,
     /// The suspensions, reinstatements and revocations, in order.
     pub(super) store_changes: Vec<Intent>,
@@ -90,11 +92,13 @@ pub struct Summary {
 /// Something about a person that a plan does not put right.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Remark {
-    /// The store knows her by this other name, which cannot change.
+    /// The store knows her by this other name, so her id may have gone to someone else.
     KnownAs(String),
+    /// The store goes on knowing her by this name, which has another surname.
+    HasNewSurname(String),
     /// She is invited, although this user, whom no directory has enrolled, has her name.
     Namesake(UserId),
-    /// She is invited again. A user id comes from an invite's keys, so rows that name her by this one will not be hers.
+    /// Her id was last in an invite for someone with another name. Rows that name that person by this user id will not be hers.
     HadUserId(UserId),
     /// This user has been revoked or has no device left. She is put in no circle.
     Revoked(UserId),
@@ -226,6 +230,7 @@ impl Plan {
                 taken: Vec::new(),
                 affected: BTreeSet::new(),
                 renumbered: Vec::new(),
+                renewals: BTreeMap::new(),
                 circles: Vec::new(),
                 store_changes: Vec::new(),
                 to_adopt: Vec::new(),
@@ -236,7 +241,7 @@ impl Plan {
             },
         };
         planner.match_people(listing, &enrolled)?;
-        planner.note_former_ids(&ended);
+        planner.note_renewals(database)?;
         planner.note_namesakes(database, &enrolled)?;
         planner.reinstate_listed();
         planner.match_circles(listing, &known)?;
@@ -305,9 +310,17 @@ impl<'a> Planner<'a> {
                 self.adopt(user, name);
             }
             if let Some(known) = known.filter(|it| name_key(&it.name) != name_key(name)) {
-                self.renamed
-                    .extend((!self.options.trusts_new_names).then_some(user));
-                self.remark(id, Remark::KnownAs(known.name.clone()));
+                // An id is more likely to have been passed on if it has been out of use.
+                let listed = &self.plan.history.listed;
+                let has_stayed =
+                    !self.suspended.contains(&user) && (listed.is_empty() || listed.contains(id));
+                if has_stayed && is_same_person(&known.name, name) {
+                    self.remark(id, Remark::HasNewSurname(known.name.clone()));
+                } else {
+                    self.renamed
+                        .extend((!self.options.trusts_new_names).then_some(user));
+                    self.remark(id, Remark::KnownAs(known.name.clone()));
+                }
             }
             if !self.is_present(user) {
                 self.remark(id, Remark::Revoked(user));
@@ -348,10 +361,19 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn note_former_ids(&mut self, ended: &BTreeMap<String, EndedInvite>) {
-        let former =
-            |(id, _): &(String, String)| Some((id.clone(), Remark::HadUserId(ended.get(id)?.user)));
-        (self.plan.remarks).extend(self.plan.invites.iter().filter_map(former));
+    fn note_renewals(&mut self, database: &Database) -> Result<()> {
+        for (id, name) in &self.plan.invites {
+            match people::bearer_of(database.connection(), id)? {
+                Some(it) if self.options.trusts_new_names || is_same_person(&it.name, name) => {
+                    self.plan.renewals.insert(id.clone(), it.user);
+                }
+                Some(it) => {
+                    (self.plan.remarks).insert((id.clone(), Remark::HadUserId(it.user)));
+                }
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     fn note_namesakes(&mut self, database: &Database, enrolled: &[Enrolled]) -> Result<()> {

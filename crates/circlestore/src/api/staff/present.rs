@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use circlestore_protocol::{
-    Audience, CircleId, CircleRoster, Invitee, Keyring, PrincipalKind, Role, Rosters, UserId,
+    Audience, CircleId, CircleRoster, Keyring, PrincipalKind, Role, Rosters, UserId,
 };
 
 use super::{history::DirectoryHistory, names::Mark};
-use crate::{Error, Result};
+use crate::{Error, Result, storage::people::label_of};
 
 /// A user or an invited person whom a directory has enrolled.
 pub(super) struct Enrolled {
@@ -51,13 +51,17 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
         (rank, id, None, it.name.0, &it.name.1)
     });
     let invited = store.unused_invites().filter_map(|(_, code)| {
-        if let PrincipalKind::Invite { invitee, .. } = &code.kind
-            && let Invitee::NewUser { epoch, name, .. } = &**invitee
-        {
-            let rank = (false, true, code.span.from);
-            return Some((rank, code.user, store.maker_of(code), *epoch, name));
-        }
-        None
+        let first = store
+            .first_invite(code.user)
+            .filter(|_| store.user(code.user).is_none())?;
+        let (epoch, name) = store.name_of(code.user)?;
+        Some((
+            (false, true, first.span.from),
+            code.user,
+            store.maker_of(code),
+            epoch,
+            name,
+        ))
     });
     let mut all = Vec::from_iter(users.chain(invited));
     all.sort_by_key(|(rank, ..)| *rank);
@@ -89,15 +93,7 @@ pub(super) fn people(rosters: &Rosters, keyring: &Keyring) -> Result<Vec<Enrolle
 /// The users whom some admin's listing has had by their user ids, with their names in the store once they have joined.
 pub(super) fn adopted(rosters: &Rosters, keyring: &Keyring) -> Vec<(UserId, String)> {
     let store = rosters.store();
-    let name = |user| {
-        let (epoch, sealed) = &store.user(user)?.name;
-        Some(
-            keyring
-                .get(Audience::Store, *epoch)?
-                .open_label(sealed)?
-                .name,
-        )
-    };
+    let name = |user| Some(store.user(user).and(label_of(store, keyring, user))?.name);
     let named = |user| (user, name(user).unwrap_or_else(|| user.to_string()));
     store.listed_users().map(named).collect()
 }
@@ -122,10 +118,8 @@ pub(super) fn ended_invites(
     codes.sort_by_key(|it| it.span.from);
     let mut people = BTreeMap::new();
     for code in codes {
-        if let PrincipalKind::Invite { invitee, maker, .. } = &code.kind
-            && let Invitee::NewUser { epoch, name, .. } = &**invitee
-            && let Some(key) = keyring.get(Audience::Store, *epoch)
-            && let Some(id) = key.open_label(name).and_then(|it| it.directory_id)
+        if let PrincipalKind::Invite { maker, .. } = &code.kind
+            && let Some(id) = label_of(store, keyring, code.user).and_then(|it| it.directory_id)
             && let Some(end) = code.span.until
         {
             // An invite also ends with the device that made it, and with its maker's time as an admin.

@@ -18,3 +18,36 @@ CREATE TABLE circlestore_parents (
   parents  TEXT NOT NULL,
   PRIMARY KEY (audience, position, ordinal)
 ) WITHOUT ROWID;
+
+-- People have external ids. Those are sealed in the rosters, so the library fills them in.
+ALTER TABLE circlestore_users ADD COLUMN external_id TEXT;
+ALTER TABLE circlestore_former_users ADD COLUMN external_id TEXT;
+-- Those who have been invited and have not joined. See people.rs.
+CREATE TABLE circlestore__invitees (
+  id          TEXT PRIMARY KEY,
+  name        TEXT,
+  external_id TEXT,
+  sealed_id   TEXT,
+  since       INTEGER NOT NULL,
+  until       INTEGER
+) WITHOUT ROWID;
+CREATE INDEX circlestore__users_by_external_id ON circlestore_users (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__former_users_by_external_id ON circlestore_former_users (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__invitees_by_external_id ON circlestore__invitees (external_id) WHERE external_id IS NOT NULL;
+CREATE INDEX circlestore__invitees_by_sealed_id ON circlestore__invitees (sealed_id) WHERE sealed_id IS NOT NULL;
+CREATE VIEW circlestore_people AS
+  SELECT id, name, external_id, 'joined' AS state FROM circlestore_users
+  UNION ALL
+  SELECT id, name, external_id, 'former' FROM circlestore_former_users
+  UNION ALL
+  SELECT id, name, external_id, iif(until IS NULL, 'invited', 'lapsed') FROM circlestore__invitees;
+DROP VIEW circlestore_waiting;
+CREATE VIEW circlestore_waiting AS
+  SELECT circle, member.user, role, waiting AS reason, coalesce(known.name, invite.name) AS name
+  FROM circlestore__members AS member
+  LEFT JOIN circlestore_users AS known ON known.id = member.user
+  LEFT JOIN circlestore__invitees AS invite ON invite.id = member.user
+  WHERE waiting IS NOT NULL
+  UNION ALL
+  SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;
+INSERT INTO circlestore__meta SELECT 'people shown without external ids', x'01' WHERE EXISTS (SELECT 1 FROM circlestore_users);

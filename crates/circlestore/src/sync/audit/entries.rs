@@ -107,6 +107,22 @@ pub(super) fn roster_audit_action(
         }
         Change::Store(StoreChange::Invite {
             keys,
+            invitee: Invitee::Renewal { user: id },
+            ..
+        }) => {
+            let label = crate::storage::people::label_of(
+                sync_state.rosters.store(),
+                &sync_state.keyring,
+                *id,
+            );
+            let name = label.map(|it| it.name);
+            (
+                "invite",
+                json!({ "code": keys.id().to_string(), "name": name, "admin": false, "renews": id.to_string() }),
+            )
+        }
+        Change::Store(StoreChange::Invite {
+            keys,
             invitee: Invitee::PaperKey,
             ..
         }) => ("paper", json!({ "code": keys.id().to_string() })),

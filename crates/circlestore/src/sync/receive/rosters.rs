@@ -527,7 +527,7 @@ fn note_for_directory(batch: &mut Batch<'_>, entry: &Entry, audience: Audience, 
         Change::Store(StoreChange::Found { .. } | StoreChange::Join { .. })
             if entry.actor() == me =>
         {
-            unsaved.users.extend(store.users().map(|(user, _)| user));
+            unsaved.users.extend(store.people());
             unsaved.codes.extend(
                 store
                     .unused_invites()
@@ -555,8 +555,8 @@ fn note_for_directory(batch: &mut Batch<'_>, entry: &Entry, audience: Audience, 
         }
         Change::Store(StoreChange::Invite { keys, invitee, .. }) => {
             unsaved.codes.insert(keys.id());
-            if let Invitee::Custodian { .. } = invitee {
-                unsaved.users.extend(store.custodian());
+            if let Invitee::Custodian { .. } | Invitee::NewUser { .. } | Invitee::Renewal { .. } = invitee {
+                unsaved.users.extend(user_of(keys.id()));
             }
         }
 Change::Store(StoreChange::Confirm(device)) => {

@@ -92,7 +92,7 @@ fn show_store(batch: &mut Batch<'_>, copy: &SnapshotCopy, known: Option<Position
     }
     batch.database.directory().clear_devices_and_codes()?;
     let (store, unsaved) = (rosters.store(), &mut batch.unsaved);
-    unsaved.users.extend(store.users().map(|(user, _)| user));
+    unsaved.users.extend(store.people());
     unsaved
         .codes
         .extend(store.unused_invites().map(|(code, _)| code));

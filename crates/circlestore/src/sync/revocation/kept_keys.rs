@@ -69,7 +69,7 @@ fn start_again(batch: &mut Batch<'_>) -> Result<()> {
     // A revoked device is sent no wraps, and not all of its circles' changes.
     batch.database.progress_mut().roster = Mark::default();
     let (rosters, unsaved) = (&batch.sync_state.rosters, &mut batch.unsaved);
-    (unsaved.users).extend(rosters.store().users().map(|(user, _)| user));
+    (unsaved.users).extend(rosters.store().people());
     (unsaved.codes).extend(rosters.store().unused_invites().map(|(code, _)| code));
     (unsaved.members).extend(rosters.circles().map(|(circle, _)| circle));
     unsaved.has_settings = true;

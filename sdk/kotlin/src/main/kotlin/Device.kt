@@ -125,9 +125,17 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Creates, alters or drops this device's `local__` tables and `search__` indexes, all or none. */
     suspend fun declareLocal(ddl: String) = dispatched { core.declareLocal(ddl) }
 
-    /** Makes a code for a new user. It works once it is [saved], and by default for a week. Only an admin may. */
-    suspend fun invite(name: String, admin: Boolean = false, validFor: Duration? = null): Invitation = dispatched {
-        core.invite(name, admin, validFor?.toJavaDuration())
+    /**
+     * Makes a code for a new user. It works once it is [saved], and by default for a week. Only an admin may.
+     * With the [externalId] of an invite that has ended unused, she keeps its user id.
+     */
+    suspend fun invite(
+        name: String,
+        admin: Boolean = false,
+        validFor: Duration? = null,
+        externalId: String? = null,
+    ): Invitation = dispatched {
+        core.invite(name, admin, validFor?.toJavaDuration(), externalId)
     }
 
     /** Makes a code for another device of this user. */
