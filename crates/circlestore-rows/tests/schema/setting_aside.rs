@@ -90,6 +90,48 @@ fn a_migration_that_every_circles_row_survives_needs_none() {
 }
 
 #[test]
+fn a_not_null_column_needs_consent_only_if_its_backfill_could_be_null() {
+    let copied = |value: &str| {
+        rebuilt(&format!("{COLUMNS}, label TEXT NOT NULL"), "")
+            .replace("note) SELECT", "note, label) SELECT")
+            .replace("note FROM", &format!("note, {value} FROM"))
+    };
+    let updated = |value: &str| {
+        format!(
+            "ALTER TABLE dose ADD label TEXT NOT NULL DEFAULT ''; UPDATE dose SET label = {value}"
+        )
+    };
+    let in_two_steps = |value: &str| {
+        format!(
+            "ALTER TABLE dose ADD label TEXT; UPDATE dose SET label = {value} WHERE label IS NULL; {}",
+            copied("label")
+        )
+    };
+    let forms: [&dyn Fn(&str) -> String; 3] = [&copied, &updated, &in_two_steps];
+    for form in forms {
+        for value in [
+            "drug",
+            "upper(dose.drug) || ' at ' || coalesce(hour, 0) * 60",
+            "CASE WHEN note IS NULL THEN drug ELSE note END",
+            "iif(hour > 12, 'late', 'early')",
+        ] {
+            assert!(refusals(&form(value)).is_empty(), "{}", form(value));
+        }
+        for value in [
+            "note",
+            "drug || hour",
+            "nullif(drug, '')",
+            "drug * drug",
+            "drug / 0",
+            "CASE WHEN hour > 12 THEN drug END",
+            "CASE WHEN hour IS NULL THEN drug ELSE note END",
+        ] {
+            assert_eq!(refusals(&form(value)), ["WouldDestroy"], "{}", form(value));
+        }
+    }
+}
+
+#[test]
 fn a_new_schema_lets_only_admins_cascade_into_protected_rows() {
     let schema = |patient: &str, action: &str, chart: &str, entry: &str| {
         format!(

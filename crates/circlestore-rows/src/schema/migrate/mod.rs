@@ -20,6 +20,7 @@ mod extent;
 mod implied_rebuilds;
 pub(super) mod lengths;
 pub(super) mod lineage;
+mod never_null;
 mod new_constraints;
 pub(super) mod places;
 pub(super) mod price;

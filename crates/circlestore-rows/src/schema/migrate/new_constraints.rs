@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use rusqlite::params_from_iter;
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use super::has_comment;
+use super::{has_comment, never_null::values_never_null};
 use crate::{
     Value,
     schema::{
@@ -255,13 +255,27 @@ impl Change<'_> {
 
     fn could_be_null(&self, id: ColumnId) -> bool {
         let mut outputs = self.rewrite.conversion.iter().flat_map(|it| &it.outputs);
-        let is_filled =
-            outputs.any(|it| it.column == id && (it.only_fills || it.inputs.is_empty()));
+        let is_filled = outputs.any(|it| {
+            let fills_itself = it.only_fills && it.other_inputs().next().is_none();
+            it.column == id && (fills_itself || it.inputs.is_empty())
+        });
         let had_values = self.are_untouched([id]) && self.old_table.columns[id].not_null;
         self.table.columns[id].not_null
             && !is_filled
             && !had_values
             && self.constant(id).is_none_or(|it| it.is_null())
+            && !self.is_filled_from_values(id)
+    }
+
+    fn is_filled_from_values(&self, id: ColumnId) -> bool {
+        let had_values = |id| {
+            (self.old_table.columns.get(id))
+                .is_some_and(|it: &crate::schema::Column| it.not_null && !it.generated)
+        };
+        self.rewrite.conversion.as_ref().is_some_and(|conversion| {
+            let output = conversion.outputs.iter().find(|it| it.column == id);
+            output.is_some_and(|it| values_never_null(conversion, had_values)[it.index])
+        })
     }
 
     fn could_lack_parent(&self, reference: &Reference) -> bool {
