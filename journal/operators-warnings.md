@@ -21,6 +21,10 @@ The flag is still the operator's word in these cases:
 - The folder was copied by another tool. A copy of a running relay's folder has the same bytes as one of a killed relay's.
 - The backup was made by an earlier version.
 
+No design can act on the second of those. In one history a relay is killed, and its folder is copied. In the other the folder is copied while the relay is idle, which then logs a revocation and loses its disk.
+The new relay is given the same bytes and the same flag in both, and no device need connect first. To refuse both would end the flag for every relay that was killed, which is when it is needed, and which the released manual allows.
+Without the flag both are stopped, so the default is safe.
+
 ## Objects that expire
 
 A quiet relay never rewrites its full copy, so a lifecycle rule deletes it. Reading the bucket's rules needs another permission, and a parser for their filters.
@@ -49,6 +53,7 @@ Forwarding headers would add nothing, since a proxy that rewrites `Host` already
 It has no marker, so an original and an old copy of it can have the same bytes. Files' times do not help: they say "copied" of a folder that was moved whole, and "original" of one that was overwritten with older files.
 A relay for real users with no mirror therefore asks, by failing as `BackupMayBeOld`. Stopping the stores would need an admin for every upgrade, and could not be taken back. `move` stops them, as it does for any copy.
 A trial on loopback still serves it, since old folders must open there with no flag.
+No design serves the original there and refuses its copy: a relay that ends with some log leaves the same bytes as a copy that was taken at that moment from one that went on. The folder gets a marker at its first start, so this can happen only to a copy from before the upgrade.
 
 ## Warnings that stay
 

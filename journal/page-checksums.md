@@ -29,6 +29,14 @@ Two cases remain. If the mark is deleted with the log, the folder equals a backu
 
 **Older folders.** Only a new file can reserve the bytes. `VACUUM` renumbers the rows of tables with no index, which had ruled it out, but `VACUUM INTO` does not. The synced rows are checked against their digests first, or the new checksums would vouch for old damage.
 
+A folder that cannot be converted yet goes on as in format 8, and each opening tries again. Three other ways were considered.
+
+| option | why not |
+| --- | --- |
+| Refuse to open it | A full phone could then neither show its rows nor send its outbox after an update. |
+| Convert into the next numbered file while another SQLite has this one open | That reader would go on showing the old file's rows, with no error. It does nothing for a full disk. |
+| Keep the pages' hashes in a second file | No commit could change both files at once, and another SQLite's checkpoint would outdate the hashes. So a difference would prove nothing. |
+
 **Mending.** `mend` first hides the rows, in a durable commit, and only then gives the damaged pages new checksums. The rows stay on disk until a reload has downloaded their replacements, since they may be the last copy.
 It refuses unless every damaged page belongs to a synced table that SQLite can still empty.
 

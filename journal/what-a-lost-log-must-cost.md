@@ -50,10 +50,6 @@ A person who knows of the removal can make it again, but her knowledge is a seco
 
 Here the product's symptom could be removed, but only by taking on the other cost.
 
-**A write applies in only one of its audiences (K8, watch-2).** Cleo writes to the store and to a circle at once. Ada, who is outside the circle, reads the store's part, and then Ben's later write, which applied only because of it.
-No other member reads the circle's part, and Cleo never returns. No survivor has that part. So either the store's part stays alone, or it is taken out, and with it the ground for Ben's verdict.
-The product keeps the source's verdicts. Cutting the store before the first such write would keep writes whole, and would put every later write of the store in question.
-
 **An add or a join that is returned after the restart is dropped (K9, K10, review-7).** In one history the lost part has Dan's add to a circle. In the other it has the add and then his removal, which only an absent device has read.
 The latecomer returns the same add in both. To apply it lets a removed member read in the second, and to drop it loses a change in the first. Before the restart the product applies it, since an admin is watching who has reported. Afterwards it drops it.
 
@@ -66,6 +62,27 @@ The product keeps them. A full checkpoint does not say which of its rows are new
 
 **A relay on loopback takes a wrong place for a new mirror (known-28).** An empty folder with an empty place is both a first start and a lost disk with a mistyped place. A relay must start in both, or ask for the operator's word in both.
 A relay for real users asks, by `create-mirror`. One on loopback starts, because the released manual says so. It now [never calls another store unknown](operators-warnings.md#a-mirror-that-was-founded-unasked), so the mistake costs time, and no data of the true mirror's.
+
+### A write can be in one of its audiences and missing from another (K8, watch-2)
+
+Today a device keeps nothing of a circle that it is not in. Cleo makes one write, of a patient in the store and a note in a circle. Ben then writes a visit that references that patient.
+Ada, who is outside the circle, reads both and is told that both applied. Then the log is lost, and neither Cleo nor Ben returns.
+
+- In one history the note says one thing, and in the other it says something else. The survivors hold the same in both, apart from a salted hash. So no design can show the note.
+- By 2 the store reopens. If it has the patient, a member of the circle sees half of Cleo's write.
+- If it lacks the patient, it must lack the visit too, or break a reference. That drops a saved write of which a survivor has every byte, and which touched no circle. Every later write that built on either goes with it.
+
+So every such design either shows half a write or drops whole ones. The product keeps what survives: the half is completed when its author returns, and her outbox says `pending` until then.
+
+Three ways round it were considered.
+
+| design | why not |
+| --- | --- |
+| Take the half out when nothing has built on it. | Only a member of the circle can tell that it is a half, and by 2 the store may reopen before any has connected. Writes that are final by 3 can then build on it. So the case remains, beside a new way to drop a saved row. |
+| Hide the half from the circle's members. | They would then disagree with outsiders about the store's rows. |
+| Every reader keeps each write's sealed parts for the retention, and returns them. | It would end the case while any reader survives. Each member would download and keep other circles' parts, padded so as to show nothing. It also needs readers to send other people's entries again, which was version 6, [with 29 known issues](resume.md). |
+
+An independent check found that this is no proof: the third design ends the case, and the first ends its simplest form. Each is a new mechanism in resuming, so the bug stays open.
 
 ## Avoidable, and not done
 
