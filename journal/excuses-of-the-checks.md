@@ -31,6 +31,8 @@ Seed 1300703 failed by one of that model's rules, and holds now, although its st
 **Seeds 0 to 999** ran with the narrower excuses on 2fba23e5, and none failed by one of them. Seeds 47 and 536 failed, as they did without the change.
 The eight seeds that failed at 81ace2fc all held. That proves little, since the stories have changed: `passes_over` still takes any missing key for a withheld one (803782), and `expel` does not ask whether its admin would inherit the circle (800840).
 
+**Quiet circles.** With a retention of half a second, every sync was once seen to log a forgetting for each circle. An entry that would only renew records is no longer made. With four circles that had set-aside rows and nulled references, the log stopped growing after the second round of syncs, and had the same end eight rounds later.
+
 **0adc2e38** loosens nothing. It lengthens the story of files by about a third, and repeats an operator's order in fewer cases.
 
 **What failed.** The promise check was made to try a plain `restart`, and to pass `--destroy` only if the status said `loss`. In its one run, seed 9701 with `--behind`, it never did pass it.

@@ -134,6 +134,7 @@ One is a bug, and is open: only the relay stops an admin from reinstating a devi
 
 **Seed 2136.** A disk's snapshot was taken during a recovery, so it held that recovery's reports. It was put back unnoticed, under the same number of stops, and the relay believed a report that its device had long outgrown.
 An old `restart --from` then named rows that no device had. Nothing was erased, but no restart could end that.
+A relay cannot tell that from an ordinary restart. So where the log alone will not do, it now takes the store's source only on a report that it has heard itself. The source must connect to publish anyway, so this costs only a second `restart`.
 
 **Changed tests.** The changes of 22cd8443, dbb7db92 and bf281660 are as strict. The last runs its test on a quiet disk, and changes neither the test nor its deadline.
 The scheduler's lowest rank is now served once in 16 turns, where its test had required 4. The simulation's thief may also find the author's own content of a write that lost with a move.

@@ -52,10 +52,13 @@ impl RecoveryDesk {
         pick: impl Fn(&Candidates<'_>) -> Result<Resume, Unmet>,
     ) -> Result<(Continuation<'a>, Resume), Unmet> {
         let whole = self.furthest_history(state, from, Snapshots::All)?;
-        if let Ok(resume) = pick(&whole.candidates(self, state))
-            && !whole.strands_a_circle(self, state, resume.cut)
-        {
-            return Ok((whole, resume));
+        match pick(&whole.candidates(self, state)) {
+            Ok(resume) if !whole.strands_a_circle(self, state, resume.cut) => {
+                return Ok((whole, resume));
+            }
+            // The shorter history would give up changes that this source can keep once it reports.
+            Err(Unmet::NotReported) => return Err(Unmet::NotReported),
+            Ok(_) | Err(_) => {}
         }
         let shorter = self.furthest_history(state, from, Snapshots::WithinTheLog)?;
         let resume = pick(&shorter.candidates(self, state))?;

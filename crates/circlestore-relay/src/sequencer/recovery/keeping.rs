@@ -90,6 +90,7 @@ impl RecoveryDesk {
                     ..kept.report
                 };
                 self.answer(state, (kept.device, kept.mark), report, now);
+                self.reports.note_recalled(kept.device, true);
                 self.keeping.latest = kept.place;
             }
         }

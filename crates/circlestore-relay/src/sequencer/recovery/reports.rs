@@ -81,6 +81,8 @@ pub(super) struct Reports {
     claims: BTreeMap<Audience, BTreeMap<DeviceId, AudienceClaim>>,
     /// How far each device had read before it followed a resume.
     lost_marks: BTreeMap<DeviceId, Followed>,
+    /// The devices that have reported only to earlier sequencers.
+    recalled: BTreeSet<DeviceId>,
     /// The furthest of those that is proven.
     furthest_proven: Option<Position>,
     /// Each under its roster and the position of the change before it. Several histories may continue
@@ -124,6 +126,19 @@ impl Reports {
 
     pub fn claim(&self, audience: Audience, device: DeviceId) -> Option<&AudienceClaim> {
         self.claims.get(&audience)?.get(&device)
+    }
+
+    /// Whether all that is known of a device was read from the engine. A disk may have gone back to a snapshot, and the
+    /// device have long since given up the rows that it reported.
+    pub fn is_only_recalled(&self, device: DeviceId) -> bool {
+        self.recalled.contains(&device)
+    }
+
+    pub fn note_recalled(&mut self, device: DeviceId, is_recalled: bool) {
+        match is_recalled {
+            true => self.recalled.insert(device),
+            false => self.recalled.remove(&device),
+        };
     }
 
     /// The devices that had not followed the latest resume when they first reported.

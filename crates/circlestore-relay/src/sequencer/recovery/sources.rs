@@ -158,6 +158,14 @@ impl<'a> Candidates<'a> {
         match source {
             None => self.own.ok_or(Unmet::NotASource),
             Some(it) if self.is_about_to_read_pins(&it) => Err(Unmet::NotReported),
+            // If the log alone will not do, nothing can take the place of a source that turns out to lack its rows.
+            Some(it)
+                if self.audience == Audience::Store
+                    && self.own.is_none()
+                    && self.desk.reports.is_only_recalled(it.device) =>
+            {
+                Err(Unmet::NotReported)
+            }
             Some(it) => Ok(it.resume()),
         }
     }

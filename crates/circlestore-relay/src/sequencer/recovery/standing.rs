@@ -125,6 +125,7 @@ impl RecoveryDesk {
         };
         let mut place = None;
         if is_believed {
+            self.reports.note_recalled(device, false);
             let followed = self.reports.followed(terms, through, is_proven);
             (standing.wanted, place) =
                 self.keep(state, (device, &followed), store, &mut report, now);

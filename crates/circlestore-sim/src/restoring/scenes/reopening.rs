@@ -89,6 +89,27 @@ fn restoring_again_opens_a_store_whose_old_backup_waits_for_a_source_that_is_gon
     });
 }
 
+/// A relay cannot tell a restart from a disk that has gone back to a snapshot.
+#[test]
+fn after_an_old_backup_a_restarted_relay_takes_a_source_only_once_that_has_reported_again() {
+    play_on(Stage::trim_soon, |it| {
+        let (backed_up, _) = it.outlast_the_retention()?;
+        it.write(ADMIN, Audience::Store, "")?;
+        it.sync(&[ADMIN])?;
+        it.lose(Restore::Declared)?;
+        it.sync(&[ANN, BEA, DAN])?;
+        it.story.stage.players[DAN].is_gone = true;
+        it.story.stage.restart_relay();
+        let restart = it.story.restart(ADMIN, Audience::Store, Some(DAN))?;
+        it.sync(&[ADMIN])?;
+        let (_, error) = it.state(ADMIN, restart.expect("it is queued"))?;
+        assert_eq!(error.as_deref(), Some("NotASource"));
+
+        it.restart_with(&[ANN, BEA])?;
+        it.end_with_applied(backed_up)
+    });
+}
+
 #[test]
 fn a_relay_on_a_snapshot_taken_between_two_recoveries_stops_and_can_be_restarted() {
     play(|it| {
