@@ -133,11 +133,11 @@ impl World {
     /// No reader's device has the rows, and the engine no route to them that any reader could open.
     fn is_beyond_repair(&mut self, audience: Audience) -> Checked<bool> {
         let (held, chunks) = (self.epochs_held(audience)?, self.relays.chunks(self.store));
-        Ok(!self
-            .present()
-            .into_iter()
-            .any(|phone| self.has_rows(phone, audience))
-            && !self.checker.has_a_true_route(audience, &held, &chunks))
+        // It seals the schema, so no reset can give it up.
+        let has_first_key = audience != Audience::Store || held.contains(&Epoch(0));
+        let has_a_route = has_first_key && self.checker.has_a_true_route(audience, &held, &chunks);
+        let is_held = (self.present().into_iter()).any(|phone| self.has_rows(phone, audience));
+        Ok(!is_held && !has_a_route)
     }
 
     fn write_off(&mut self, audience: Audience) -> Checked {
