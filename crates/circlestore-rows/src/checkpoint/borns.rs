@@ -23,7 +23,7 @@ use crate::{
         changes::ChangedColumns,
         index_edits::EditBatch,
         tables::Tables,
-        versions::{Revision, Version, Versioned, Versions},
+        versions::{self, Revision, Version, Versioned, Versions},
     },
     value::{Row, pack},
 };
@@ -213,7 +213,11 @@ pub(super) fn insert(
         return Ok(Vec::new());
     };
     // The section of versions seldom has any of these keys, and one look spares a search for each.
-    let among = "SELECT 1 FROM circlestore__versions WHERE audience = +? AND table_id = +? AND key BETWEEN +? AND +?";
+    let among = versions::on_table_of!(
+        audience,
+        "SELECT 1 FROM",
+        "WHERE audience = +? AND table_id = +? AND key BETWEEN +? AND +?"
+    );
     let mut replaced = Vec::new();
     if (connection.prepare_cached(among)?).exists((
         audience.to_string(),
@@ -230,12 +234,15 @@ pub(super) fn insert(
             )?);
         }
     }
-    static INSERTS: LazyLock<Inserts> = LazyLock::new(|| Inserts::new("circlestore__versions", 4));
+    static INSERTS: LazyLock<[Inserts; 2]> = LazyLock::new(|| {
+        [versions::OF_THE_STORE, versions::OF_CIRCLES].map(|it| Inserts::new(it, 4))
+    });
+    let inserts = &INSERTS[usize::from(audience != Audience::Store)];
     let (audience, table) = (
         audience.to_string(),
         ValueRef::Integer(born::TABLE.0.into()),
     );
-    INSERTS.run(
+    inserts.run(
         connection,
         &Vec::from_iter(borns.iter()),
         |&(key, version)| [audience.as_str().into(), table, key.into(), version.into()].into_iter(),

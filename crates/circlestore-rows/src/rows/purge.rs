@@ -8,11 +8,11 @@ use circlestore_protocol::{Audience, CircleId, Position};
 use crate::{
     Result, Rows,
     schema::quote,
-    state::{deletions, reference_history::ReferenceHistory, tables::in_audience},
+    state::{deletions, reference_history::ReferenceHistory, tables::in_audience, versions},
 };
 
 /// This crate's tables that hold something for each audience, and the column that says which.
-const BY_AUDIENCE: [(&str, &str); 14] = [
+const BY_AUDIENCE: [(&str, &str); 15] = [
     (crate::state::removed::REMOVED, "audience"),
     (deletions::OF_THE_STORE, "audience"),
     (deletions::OF_CIRCLES, "audience"),
@@ -22,7 +22,8 @@ const BY_AUDIENCE: [(&str, &str); 14] = [
     ("circlestore__lost", "audience"),
     ("circlestore__lost_ends", "audience"),
     ("circlestore__numbers", "audience"),
-    ("circlestore__versions", "audience"),
+    (versions::OF_THE_STORE, "audience"),
+    (versions::OF_CIRCLES, "audience"),
     ("circlestore__changes", "audience"),
     ("circlestore__recent_changes", "audience"),
     ("circlestore__resolved", "audience"),

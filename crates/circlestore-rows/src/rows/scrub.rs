@@ -14,6 +14,7 @@ use crate::{
     state::{
         deletions, digest, feed,
         tables::{in_audience, stored_columns},
+        versions,
     },
 };
 
@@ -28,8 +29,11 @@ const OWN: [&str; 10] = [
     "circlestore__index_edits",
     "circlestore__lifted",
     "circlestore__dictionaries",
-    "circlestore__versions",
+    versions::OF_CIRCLES,
 ];
+
+/// Those that hold only the store's.
+const OF_THE_STORE: [&str; 2] = [deletions::OF_THE_STORE, versions::OF_THE_STORE];
 
 /// Zeroing a free page writes it twice.
 const ROWS_FOR_A_FREE_PAGE: u64 = 2;
@@ -56,9 +60,11 @@ impl Rows {
     pub fn synced_tables_to_scrub(&self, audience: Audience) -> Vec<String> {
         let tables = self.catalog.schema().tables.iter();
         let tables = tables.filter(|table| table.audience.is_some() || audience == Audience::Store);
-        let deleted = (audience == Audience::Store).then(|| deletions::OF_THE_STORE.to_owned());
+        let of_the_store = OF_THE_STORE
+            .into_iter()
+            .filter(|_| audience == Audience::Store);
         self.with_their_traces(&tables.collect::<Vec<_>>())
-            .chain(deleted)
+            .chain(of_the_store.map(String::from))
             .collect()
     }
 
@@ -109,7 +115,8 @@ impl Rows {
         } else {
             let traces = self.with_their_traces(&tables);
             traces
-                .chain([deletions::OF_THE_STORE, digest::DIGESTS].map(String::from))
+                .chain(OF_THE_STORE.map(String::from))
+                .chain([digest::DIGESTS.into()])
                 .collect()
         }
     }

@@ -8,10 +8,11 @@ use crate::{
 };
 
 /// The tables that [`Rows::hash_of_records`] leaves out.
-const UNHASHED: [&str; 7] = [
+const UNHASHED: [&str; 8] = [
     // Digests cover these, and they can be as large as the rows.
     "circlestore__digests",
     "circlestore__versions",
+    "circlestore__circle_versions",
     "circlestore_conflicts",
     // These end up in indexes, which SQLite checks.
     "circlestore__index_edits",

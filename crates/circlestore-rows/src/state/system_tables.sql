@@ -152,6 +152,14 @@ CREATE TABLE IF NOT EXISTS circlestore__versions (
   version  BLOB NOT NULL,
   PRIMARY KEY (audience, table_id, key)
 ) WITHOUT ROWID;
+-- The same for circles. A purge writes this table again, and the store's may have a row for each of its own.
+CREATE TABLE IF NOT EXISTS circlestore__circle_versions (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  version  BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
 
 -- When each store value that circles may reference was born and died, as a hash chain of pages.
 CREATE TABLE IF NOT EXISTS circlestore__reference_history (

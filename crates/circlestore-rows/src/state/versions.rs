@@ -147,14 +147,30 @@ pub(crate) struct Revision {
     pub(crate) new: Option<Version>,
 }
 
+pub(crate) const OF_THE_STORE: &str = "circlestore__versions";
+pub(crate) const OF_CIRCLES: &str = "circlestore__circle_versions";
+
+/// The statement that has the audience's table between these two texts.
+macro_rules! on_table_of {
+    ($audience:expr, $before:literal, $after:literal) => {
+        match $audience {
+            Audience::Store => concat!($before, " circlestore__versions ", $after),
+            Audience::Circle(_) => concat!($before, " circlestore__circle_versions ", $after),
+        }
+    };
+}
+pub(crate) use on_table_of;
+
 /// The versions of every audience.
 pub(crate) struct Versions<'a>(pub(crate) &'a Connection);
 
 impl Versions<'_> {
     pub(crate) fn get(&self, row: &Versioned) -> Result<Option<Version>> {
-        let mut select = self.0.prepare_cached(
-            "SELECT version FROM circlestore__versions WHERE audience = ? AND table_id = ? AND key = ?",
-        )?;
+        let mut select = self.0.prepare_cached(on_table_of!(
+            row.audience,
+            "SELECT version FROM",
+            "WHERE audience = ? AND table_id = ? AND key = ?"
+        ))?;
         let bytes: Option<Vec<u8>> = select
             .query_row(row.params(), |row| row.get(0))
             .optional()?;
@@ -168,13 +184,19 @@ impl Versions<'_> {
         match version {
             Some(version) => self
                 .0
-                .prepare_cached("REPLACE INTO circlestore__versions VALUES (?, ?, ?, ?)")?
+                .prepare_cached(on_table_of!(
+                    row.audience,
+                    "REPLACE INTO",
+                    "VALUES (?, ?, ?, ?)"
+                ))?
                 .execute((audience, table, key, pack(Vec::new(), version)))?,
             None => self
                 .0
-                .prepare_cached(
-                    "DELETE FROM circlestore__versions WHERE audience = ? AND table_id = ? AND key = ?",
-                )?
+                .prepare_cached(on_table_of!(
+                    row.audience,
+                    "DELETE FROM",
+                    "WHERE audience = ? AND table_id = ? AND key = ?"
+                ))?
                 .execute((audience, table, key))?,
         };
         Ok(())
@@ -188,10 +210,11 @@ impl Versions<'_> {
         after: Option<&Versioned>,
         mut visit: impl FnMut(Versioned, Version) -> bool,
     ) -> Result<()> {
-        let mut select = self.0.prepare_cached(
-            "SELECT table_id, key, version FROM circlestore__versions \
-             WHERE audience = ? AND (table_id, key) > (?, ?) ORDER BY table_id, key",
-        )?;
+        let mut select = self.0.prepare_cached(on_table_of!(
+            audience,
+            "SELECT table_id, key, version FROM",
+            "WHERE audience = ? AND (table_id, key) > (?, ?) ORDER BY table_id, key"
+        ))?;
         let (table, key) = after.map_or((-1, &[][..]), |row| {
             (i32::from(row.table.0), row.key.as_bytes())
         });

@@ -124,6 +124,25 @@ fn a_small_circle_leaves_the_view_at_once_and_writes_appear_while_its_traces_are
 }
 
 #[test]
+fn leaving_a_circle_does_not_write_the_identities_of_the_stores_rows_again() {
+    stage_with_checkpoints(2, NEVER, |world, circle| {
+        world.set_rules(NURSE, |rules| rules.in_place_rows = 30);
+        let patients =
+            "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 400)
+                        INSERT INTO patient (id) SELECT 'p' || i FROM n";
+        world.execute(FOUNDER, patients)?;
+        world.insert(FOUNDER, &[circle.into()])?;
+        world.settle()?;
+        let (nurse, in_use) = (world.user(NURSE), world.phones[NURSE].disk.numbers()?);
+        world.change(FOUNDER, |it| it.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        // They are too many to be written in place.
+        assert_eq!(world.phones[NURSE].disk.numbers()?, in_use);
+        world.check_scrubbed(NURSE)
+    });
+}
+
+#[test]
 fn a_second_removal_does_not_wait_for_the_scrub_of_the_first() {
     stage_with_checkpoints(2, NEVER, |world, held| {
         let (second, nurse) = (world.team(FOUNDER)?, world.user(NURSE));

@@ -99,7 +99,8 @@ fn overlooking_damage(file: &Path) -> Result<Connection> {
 /// Whether a reload replaces the table's rows. It does so to the synced rows' versions and identities too.
 pub(super) fn is_reloaded(table: &str) -> bool {
     let others = ["circlestore_", "sqlite_", "local__", "search__"];
-    !others.iter().any(|it| table.starts_with(it)) || table == "circlestore__versions"
+    let versions = ["circlestore__versions", "circlestore__circle_versions"];
+    !others.iter().any(|it| table.starts_with(it)) || versions.contains(&table)
 }
 
 /// Whether SQLite cannot walk the pages of this table, or of some table.

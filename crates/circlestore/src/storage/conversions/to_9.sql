@@ -51,3 +51,31 @@ CREATE VIEW circlestore_waiting AS
   UNION ALL
   SELECT audience, user, role, 'keys-changed', name FROM circlestore__holds JOIN circlestore_users ON id = user;
 INSERT INTO circlestore__meta SELECT 'people shown without external ids', x'01' WHERE EXISTS (SELECT 1 FROM circlestore_users);
+
+-- Circles' versions have a table of their own. The store's is written again, since no later purge will scrub it.
+CREATE TABLE IF NOT EXISTS circlestore__versions (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  version  BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
+CREATE TABLE circlestore__former_versions AS SELECT * FROM circlestore__versions;
+DROP TABLE circlestore__versions;
+CREATE TABLE circlestore__versions (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  version  BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
+CREATE TABLE circlestore__circle_versions (
+  audience TEXT NOT NULL,
+  table_id INTEGER NOT NULL,
+  key      BLOB NOT NULL,
+  version  BLOB NOT NULL,
+  PRIMARY KEY (audience, table_id, key)
+) WITHOUT ROWID;
+INSERT INTO circlestore__versions SELECT * FROM circlestore__former_versions WHERE audience = 'store';
+INSERT INTO circlestore__circle_versions SELECT * FROM circlestore__former_versions WHERE audience <> 'store';
+DROP TABLE circlestore__former_versions;

@@ -20,8 +20,6 @@ const PAGES_FOR_A_ROW: u64 = 10;
 const PAGES_FOR_A_ROW_OFF_SCREEN: u64 = 2;
 /// A short load takes well under a second.
 const BRIEF_LOADS_IN_A_SHORT_ONE: u64 = 16;
-/// Where a copy costs much, the app waits for a purge or a scrub of so many brief loads: about a tenth of a second.
-const BRIEF_LOADS_IN_AN_ERASURE: u64 = 4;
 /// After so many staging copies have been damaged or have filled the disk, the next load runs in
 /// place. That needs less room, and finds out whether the original is damaged too.
 const MOST_FAILURES: u8 = 2;
@@ -71,7 +69,7 @@ impl SizeRule {
     pub fn rows_to_erase_in_place(self, database: &Database) -> Result<u64> {
         let changes = match self.limit(database)? {
             limit if limit < u64::MAX && self.is_on_screen => {
-                limit.min(self.least.saturating_mul(BRIEF_LOADS_IN_AN_ERASURE))
+                limit.min(self.least.saturating_mul(BRIEF_LOADS_IN_A_SHORT_ONE))
             }
             limit => limit,
         };
