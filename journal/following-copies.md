@@ -24,6 +24,10 @@ A purge was one load: delete the circle, scrub every table, switch. It is now tw
 2. The scrub is a load that brings nothing in, and follows the log. Every copy scrubs what was owed when it was made.
 
 A scrub also went in place if the circles had few rows, however large the tables that they share with the store, such as the rows' identities. Those now count.
+At 2 million rows, `churn` had a visible p99 of 28 s, and the app's commits were up to 14 s late. That table is the likely cause, since it has a row for each store row whose key the app chose. Circles' identities
+now have a table of their own, so a purge leaves the store's alone. That run has not been repeated.
+
+In a folder with no key a copy writes the whole file. So the rows that may be erased in place grow with it, from 3,000 to 48,000 at 650 MB. The largest of those will take more than 100 ms.
 
 A table's rewrite and an index's sort cannot be cut short in SQLite. They need nothing but the copy, so another thread does them, and a following copy's commits too. The browser and the simulation do the same steps inline.
 
@@ -47,6 +51,7 @@ By `perf`, deleting the rows was 22% of a leave, and zeroing free pages 26%. Blo
 
 - **That the copy is made where the load was begun.** Blocks are folded between the two. So the joined circle's tail goes on in the kept blocks, up to the copy's own cursor.
 - **That a scrub can be staged at any time.** During a load of the store, each waited for the other for ever. Two of 150 seeds found that.
+- **That a kept block can always be read again.** A roster's snapshot can forget its epoch or its author first, and the device then accused the relay. Such a snapshot now gives the copy up.
 - **That the second fold gives the same rows.** It gives them other rowids, since the joined circle has taken the next ones. The original notes its new rowids, and the switch restores them.
 
 ## What is left
@@ -54,5 +59,6 @@ By `perf`, deleting the rows was 22% of a leave, and zeroing free pages 26%. Blo
 - Blocks wait while a circle of over 3,000 rows is deleted: about 1.3 s of processor time for 200,000.
 - A scrub runs in place if the device loses its connection or is restarted meanwhile, since a purge must not wait for a relay. The outbox's own tables are always scrubbed in place.
 - A folder with no key is copied twice when a large circle is left. Its copy waits for any long reader in another process, and so does a `sync`.
+- A purge still writes all of each table that can hold circles' rows, with the store's rows in it, and the records of recent changes. An encrypted folder is then merged whole.
 - A second join waits for the first one's switch. A device publishes no checkpoint while it has a copy.
 - A load of the store, and reading the store again, follow nothing.
