@@ -325,7 +325,7 @@ impl Light {
         mut patience: Duration,
         orders: &mut Orders,
     ) -> Result<Option<Break>> {
-        let (clock, reservations) = (self.shared.world.clock, self.reservations.clone());
+        let clock = self.shared.world.clock;
         let (mut heard_at, mut now) = (Instant::now(), Instant::now());
         let mut answered = (heard_at, self.outbox.progress());
         // The timer is moved only when it must fire sooner, or has fired: most messages leave it
@@ -338,9 +338,7 @@ impl Light {
                 self.outgoing.push(ToRelay::Ping(1));
                 self.waking = Waking::Asked;
             }
-            if !self.outgoing.is_empty() {
-                timeout(UNANSWERED, socket.send(std::mem::take(&mut self.outgoing))).await??;
-            }
+            self.send_outgoing(socket).await?;
             if self.may_rest() {
                 return Box::pin(self.rest(socket, patience, orders)).await;
             }
@@ -368,14 +366,10 @@ impl Light {
                 order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(Some(next)) },
                 bytes = socket.receive_bytes() => {
                     let bytes = bytes?;
-                    if bytes.len() > LARGE {
-                        let turn = async {
-                            let _turn = reservations.acquire().await;
-                            tokio::task::yield_now().await;
-                        };
-                        if let Err(next) = Box::pin(self.meanwhile(turn, orders)).await {
-                            return Ok(Some(next));
-                        }
+                    if bytes.len() > LARGE
+                        && let Some(next) = Box::pin(self.await_turn(socket, orders)).await?
+                    {
+                        return Ok(Some(next));
                     }
                     heard_at = Instant::now();
                     if awaits_again {
@@ -415,6 +409,34 @@ impl Light {
                 }
             }
             now = Instant::now();
+        }
+    }
+
+    async fn send_outgoing(&mut self, socket: &mut Socket) -> Result<()> {
+        if !self.outgoing.is_empty() {
+            timeout(UNANSWERED, socket.send(std::mem::take(&mut self.outgoing))).await??;
+        }
+        Ok(())
+    }
+
+    /// Waits for one of the thread's turns. A phone has no such wait, so what its app writes meanwhile is sent at once.
+    async fn await_turn(
+        &mut self,
+        socket: &mut Socket,
+        orders: &mut Orders,
+    ) -> Result<Option<Break>> {
+        let reservations = self.reservations.clone();
+        let mut turn = pin!(async {
+            let _turn = reservations.acquire().await;
+            tokio::task::yield_now().await;
+        });
+        loop {
+            tokio::select! {
+                () = &mut turn => return Ok(None),
+                order = orders.recv() => if let Some(next) = self.obey(order) { return Ok(Some(next)) },
+            }
+            self.flush(self.now());
+            self.send_outgoing(socket).await?;
         }
     }
 

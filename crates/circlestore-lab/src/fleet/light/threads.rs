@@ -23,9 +23,13 @@ use crate::{
     latency::Latency,
 };
 
-const DEVICES_A_THREAD: usize = 1_500;
-/// Those that return together make their handshakes and open their keys all at once.
-const RETURNING_A_THREAD: usize = 100;
+const POCKETED_A_THREAD: usize = 1_500;
+/// A thread can read about a megabyte a second for each of these, which is what a backlog needs. Many more threads
+/// would be no faster, since each decides every roster change and opens every write for itself.
+const READING_A_THREAD: usize = 500;
+/// Devices that return together want more processors than the machine has. Phones would not take those from the
+/// devices that stayed, or from the engines, so their threads give way.
+const NICENESS_BEHIND: i32 = 15;
 const WRITES_A_THREAD: usize = 3_000;
 /// A store with so many writes a second would hold up others on its threads.
 const BUSY: usize = 50;
@@ -87,8 +91,8 @@ impl LightThreads {
         writes_a_second: usize,
     ) -> Result<Vec<(LightThread, Vec<u32>)>> {
         let most = match habit {
-            Habit::Behind | Habit::Revoking => RETURNING_A_THREAD,
-            Habit::InPocket | Habit::OnScreen => DEVICES_A_THREAD,
+            Habit::Behind | Habit::Revoking | Habit::OnScreen => READING_A_THREAD,
+            Habit::InPocket => POCKETED_A_THREAD,
         };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let needed = (devices.len().div_ceil(most) + writes_a_second / WRITES_A_THREAD).min(cores);
@@ -97,7 +101,7 @@ impl LightThreads {
             let group = Vec::from_iter(devices.iter().copied().skip(first).step_by(count));
             let thread = match count == 1 && writes_a_second < BUSY {
                 true => self.with_room(habit, group.len(), most)?,
-                false => self.start()?,
+                false => self.start(habit)?,
             };
             Ok((thread, group))
         };
@@ -109,13 +113,13 @@ impl LightThreads {
         let mut filling = self.filling.lock();
         let (thread, present) = match filling.remove(&habit) {
             Some((thread, present)) if present + devices <= most => (thread, present),
-            _ => (self.start()?, 0),
+            _ => (self.start(habit)?, 0),
         };
         filling.insert(habit, (thread.clone(), present + devices));
         Ok(thread)
     }
 
-    fn start(&self) -> Result<LightThread> {
+    fn start(&self, habit: Habit) -> Result<LightThread> {
         let runtime = tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .on_thread_park(|| std::thread::sleep(NAP))
@@ -125,6 +129,9 @@ impl LightThreads {
         // The name tells the fleet's own work from the library's in a profile.
         let thread = std::thread::Builder::new().name("light devices".into());
         thread.spawn(move || {
+            if habit == Habit::Behind {
+                give_way();
+            }
             // A phone wraps keys on cores of its own, and never behind an admin's 30,000.
             let _pool = rayon::ThreadPoolBuilder::new()
                 .num_threads(1)
@@ -161,6 +168,13 @@ impl LightThread {
         let sent = self.0.send(Box::new(job));
         sent.ok().context("a thread of light devices has ended")?;
         Ok(recorded)
+    }
+}
+
+/// Lowers this thread's priority. Only Linux has one for each thread.
+fn give_way() {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(NICENESS_BEHIND);
     }
 }
 
