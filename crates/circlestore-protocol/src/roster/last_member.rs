@@ -56,18 +56,20 @@ impl CircleRoster {
         ends: impl Fn(UserId, DeviceId) -> bool,
         counts: impl Fn(UserId, DeviceId) -> bool,
     ) -> bool {
-        let (ending, staying): (Vec<_>, Vec<_>) =
-            (self.holders(store)).partition(|&(user, id)| ends(user, id));
         let mut at_risk = Vec::from_iter(self.epochs_from_newest());
         at_risk.retain(|(it, _)| it.voided_at.is_none());
-        for (_, keeper) in staying.into_iter().filter(|&(user, id)| counts(user, id)) {
+        // The first who stays nearly always has every key. A mass revocation asks this of thousands of circles, while
+        // every write waits, so the other members are not looked up.
+        let staying = self.holders(store).filter(|&(user, id)| !ends(user, id));
+        for (_, keeper) in staying.filter(|&(user, id)| counts(user, id)) {
             let kept = self.keys_sent_to(store, keeper);
             at_risk.retain(|(it, _)| !kept.contains(&it.epoch));
             if at_risk.is_empty() {
                 return false;
             }
         }
-        (ending.iter()).any(|holder| at_risk.iter().any(|key| self.may_have(*holder, *key)))
+        let mut ending = self.holders(store).filter(|&(user, id)| ends(user, id));
+        ending.any(|holder| at_risk.iter().any(|key| self.may_have(holder, *key)))
     }
 
     /// False only if a holder is asking for the key, or came in after its time and nobody has asked since.

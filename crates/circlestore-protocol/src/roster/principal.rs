@@ -48,6 +48,25 @@ pub struct Principal {
     pub endorsement: Option<Endorsement>,
 }
 
+/// The first fields of a [`Principal`]. A pass over tens of thousands needs no more, and decoding the rest would take
+/// ten times as long while the store's writes wait for their new key.
+#[derive(Deserialize)]
+pub(super) struct PrincipalHead {
+    pub keys: PublicKeys,
+    pub user: UserId,
+    pub span: Period,
+}
+
+impl From<&Principal> for PrincipalHead {
+    fn from(
+        &Principal {
+            keys, user, span, ..
+        }: &Principal,
+    ) -> Self {
+        Self { keys, user, span }
+    }
+}
+
 /// A signature by which one holder of keys brought in another.
 ///
 /// These make a chain for each user: her first device makes a link, the link signs for her next

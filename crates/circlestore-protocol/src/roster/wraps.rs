@@ -1,7 +1,7 @@
 //! Every member device has its audience's newest key: the wraps that each change must bring to keep
 //! it so.
 
-use super::{CircleRoster, Rosters};
+use super::{CircleRoster, Rosters, principal::PrincipalHead};
 use crate::{
     Audience, Change, CircleChange, CircleId, Denial, DeviceId, Epoch, Hash, Invitee, KeyChange,
     Position, PublicKeys, RosterChange, StoreChange, UserId, Wrap, codec::digest, denial::require,
@@ -25,11 +25,12 @@ impl Rosters {
     /// The devices and codes that belong to an audience at a position, in the order of their ids.
     pub fn recipients(&self, audience: Audience, position: Position) -> Vec<DeviceId> {
         match audience {
-            Audience::Store => self
-                .store
-                .principals()
+            Audience::Store => (self.store.principals.heads::<PrincipalHead>())
                 .filter(|(_, principal)| principal.span.holds(position))
-                .filter(|(_, it)| it.is_for_another() || !self.store.is_on_hold(it.user, position))
+                .filter(|(id, it)| {
+                    !self.store.is_on_hold(it.user, position)
+                        || (self.store.principal(*id)).is_some_and(|it| it.is_for_another())
+                })
                 .filter(|(id, _)| !self.store.is_suspended(*id, position))
                 .map(|(id, _)| id)
                 .collect(),
@@ -123,7 +124,7 @@ impl Rosters {
                     audience,
                     epoch: epoch?,
                     recipient,
-                    keys: self.store.principal(recipient)?.keys,
+                    keys: self.store.principals.head::<PrincipalHead>(recipient)?.keys,
                 })
             };
             recipients.iter().filter_map(wrap).collect()
@@ -408,9 +409,10 @@ impl Rosters {
                     .user(user)
                     .into_iter()
                     .flat_map(|user| &user.principals);
-                live.extend(
-                    principals.filter(|id| self.access(**id, Audience::Store, position).is_some()),
-                );
+                live.extend(principals.filter(|id| {
+                    let principal = self.store.principals.head::<PrincipalHead>(**id);
+                    principal.is_some_and(|it| it.span.holds(position))
+                }));
             } else if let Some(code) = self.store.invite_at(user, position)
                 && self.store.maker_of(code).is_some_and(is_member)
             {

@@ -125,10 +125,6 @@ impl<'a> Directory<'a> {
     /// Lists a circle's members if `viewer` may still see them.
     pub fn show_members(&self, rosters: &Rosters, viewer: UserId, circle: CircleId) -> Result<()> {
         self.0.run(
-            "DELETE FROM circlestore__members WHERE circle = ?",
-            [circle.to_string()],
-        )?;
-        self.0.run(
             "DELETE FROM circlestore__holds WHERE audience = ?",
             [circle.to_string()],
         )?;
@@ -142,7 +138,9 @@ impl<'a> Directory<'a> {
         let roster = rosters
             .circle(circle)
             .filter(|_| rosters.sees_roster(viewer, circle, Rosters::NOW));
-        let Some(roster) = roster else { return Ok(()) };
+        let Some(roster) = roster else {
+            return self.replace_members(circle, Vec::new());
+        };
         let members = roster
             .roles(rosters.store(), Rosters::NOW)
             .into_iter()
@@ -153,19 +151,46 @@ impl<'a> Directory<'a> {
             .map(|(user, role, reason)| (user, role, Some(reason.name())));
         // Someone who has yet to show her pass is sent the roster, and is shown only her own place.
         let is_outside = roster.awaited_pass(viewer).is_some() && !rosters.store().is_admin(viewer);
+        let mut rows = Vec::new();
         for (user, role, waiting) in members
             .chain(waiting)
             .filter(|it| !is_outside || it.0 == viewer)
         {
-            let row = (circle.to_string(), user.to_string(), role.name(), waiting);
-            self.0
-                .run("INSERT INTO circlestore__members VALUES (?, ?, ?, ?)", row)?;
+            rows.push((user.to_string(), role.name(), waiting));
             // A circle's turn comes after an admin's confirmation.
             if roster.is_on_hold(rosters.store(), user, Rosters::NOW)
                 && !rosters.store().is_on_hold(user, Rosters::NOW)
             {
                 self.show_hold(circle.into(), user, role)?;
             }
+        }
+        self.replace_members(circle, rows)
+    }
+
+    /// Takes each user with her role and why she waits. It writes only the differences, since a mass revocation changes
+    /// a few rows of each of thousands of circles.
+    fn replace_members(
+        &self,
+        circle: CircleId,
+        mut rows: Vec<(String, &str, Option<&str>)>,
+    ) -> Result<()> {
+        rows.sort_unstable();
+        let (circle, mut is_shown) = (circle.to_string(), vec![false; rows.len()]);
+        let sql = "SELECT user, role, waiting FROM circlestore__members WHERE circle = ?";
+        let outdated = self.0.select(sql, [&circle], |row| {
+            let text = |column| Ok::<_, rusqlite::Error>(row.get_ref(column)?.as_str_or_null()?);
+            let shown = (text(0)?.unwrap_or(""), text(1)?.unwrap_or(""), text(2)?);
+            let found = rows.binary_search_by(|it| (it.0.as_str(), it.1, it.2).cmp(&shown));
+            found.iter().for_each(|index| is_shown[*index] = true);
+            Ok(found.is_err().then(|| shown.0.to_owned()))
+        })?;
+        for user in outdated.iter().flatten() {
+            let sql = "DELETE FROM circlestore__members WHERE circle = ? AND user = ?";
+            self.0.run(sql, [&circle, user])?;
+        }
+        for ((user, role, waiting), _) in rows.iter().zip(is_shown).filter(|it| !it.1) {
+            let sql = "INSERT INTO circlestore__members VALUES (?, ?, ?, ?)";
+            self.0.run(sql, (&circle, user, role, waiting))?;
         }
         Ok(())
     }

@@ -16,7 +16,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwn
 
 pub(super) use self::pages::Packer;
 use self::pages::Pages;
-use crate::codec::{decode, encode};
+use crate::{
+    DeviceId, UserId,
+    codec::{decode, decode_start, encode},
+};
 
 /// A decoded entry takes about twice the room of its bytes, and those stay. So this many are worth
 /// letting go of.
@@ -24,6 +27,31 @@ const MANY_DECODED: usize = 2048;
 /// A map is packed again once it has that many changed entries, and one for every so many that are
 /// stored. The copying for each change is then bounded.
 const STORED_A_CHANGE: usize = 16;
+
+/// A key of a packed map.
+pub(super) trait Key: Ord + Copy {
+    /// Its first bits. They rise with the keys, and lookups are quickest if they are spread evenly.
+    fn prefix(self) -> u16;
+}
+
+impl Key for UserId {
+    fn prefix(self) -> u16 {
+        u16::from_be_bytes([self.0[0], self.0[1]])
+    }
+}
+
+impl Key for DeviceId {
+    fn prefix(self) -> u16 {
+        u16::from_be_bytes([self.0[0], self.0[1]])
+    }
+}
+
+#[cfg(test)]
+impl Key for u32 {
+    fn prefix(self) -> u16 {
+        self.try_into().unwrap_or(u16::MAX)
+    }
+}
 
 /// An entry whose bytes are damaged counts as absent.
 #[derive(Debug, Clone)]
@@ -59,7 +87,7 @@ enum PackedOffset<'a, V> {
     Changed(&'a V),
 }
 
-impl<K: Ord + Copy, V: Clone + DeserializeOwned> PackedMap<K, V> {
+impl<K: Key, V: Clone + DeserializeOwned> PackedMap<K, V> {
     pub fn is_empty(&self) -> bool {
         self.places().next().is_none()
     }
@@ -126,6 +154,24 @@ impl<K: Ord + Copy, V: Clone + DeserializeOwned> PackedMap<K, V> {
         })
     }
 
+    /// The first fields of an entry, without decoding the rest or keeping anything. `H` is encoded as they are.
+    pub fn head<H: DeserializeOwned + for<'a> From<&'a V>>(&self, key: K) -> Option<H> {
+        match self.changed.get(&key) {
+            Some(value) => value.as_ref().map(H::from),
+            None => decode_start(self.stored.value(self.stored.index_of(key)?)).ok(),
+        }
+    }
+
+    /// The same for every entry, in the order of the keys.
+    pub fn heads<H: DeserializeOwned + for<'a> From<&'a V>>(&self) -> impl Iterator<Item = (K, H)> {
+        self.places().filter_map(|(key, place)| match place {
+            PackedOffset::Stored(index) => {
+                Some((key, decode_start(self.stored.value(index)).ok()?))
+            }
+            PackedOffset::Changed(value) => Some((key, value.into())),
+        })
+    }
+
     fn at(&self, index: usize) -> Option<&V> {
         let first_time = || {
             self.decoded.count.fetch_add(1, Ordering::Relaxed);
@@ -163,7 +209,7 @@ impl<K: Ord + Copy, V: Clone + DeserializeOwned> PackedMap<K, V> {
     }
 }
 
-impl<K: Ord + Copy, V: Clone + Serialize + DeserializeOwned> PackedMap<K, V> {
+impl<K: Key, V: Clone + Serialize + DeserializeOwned> PackedMap<K, V> {
     /// Encodes what has changed, and lets go of all that is decoded. The map is then cheap to clone.
     pub fn repack(&mut self) {
         let mut old = Arc::make_mut(&mut self.stored).take_values();
@@ -208,17 +254,15 @@ impl<K, V> Default for PackedMap<K, V> {
     }
 }
 
-impl<K: Ord + Copy, V: Clone + DeserializeOwned + PartialEq> PartialEq for PackedMap<K, V> {
+impl<K: Key, V: Clone + DeserializeOwned + PartialEq> PartialEq for PackedMap<K, V> {
     fn eq(&self, other: &Self) -> bool {
         self.iter().eq(other.iter())
     }
 }
 
-impl<K: Ord + Copy, V: Clone + DeserializeOwned + Eq> Eq for PackedMap<K, V> {}
+impl<K: Key, V: Clone + DeserializeOwned + Eq> Eq for PackedMap<K, V> {}
 
-impl<K: Ord + Copy + Serialize, V: Clone + Serialize + DeserializeOwned> Serialize
-    for PackedMap<K, V>
-{
+impl<K: Key + Serialize, V: Clone + Serialize + DeserializeOwned> Serialize for PackedMap<K, V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let entries = self.places().map(|(key, place)| match place {
             PackedOffset::Stored(index) => (key, Cow::Borrowed(self.stored.value(index))),
@@ -255,6 +299,29 @@ mod tests {
         packed.release_decoded();
         assert!(packed.decoded.values.iter().all(|it| it.get().is_none()));
         assert!(is_whole(&packed));
+    }
+
+    #[test]
+    fn a_large_map_finds_each_key_and_reads_heads_without_decoding() {
+        #[derive(Debug, PartialEq, Deserialize)]
+        struct Head(u32);
+        impl From<&(u32, String)> for Head {
+            fn from(value: &(u32, String)) -> Self {
+                Self(value.0)
+            }
+        }
+        // The later keys all fall in the last bucket.
+        let keys = || (0..100_000).step_by(7);
+        let mut packed = PackedMap::<u32, (u32, String)>::default();
+        keys().for_each(|key| packed.insert(key, (key, "rest".into())));
+        packed.repack();
+        packed.remove(7);
+        packed.insert(14, (14, "changed".into()));
+        let expected = |key: u32| (key.is_multiple_of(7) && key != 7).then_some(Head(key));
+        assert!((0..100_000).all(|key| packed.head(key) == expected(key)));
+        assert!((packed.heads()).eq(keys().filter_map(|key| Some((key, expected(key)?)))));
+        assert_eq!(packed.decoded.count.load(Ordering::Relaxed), 0);
+        assert!((0..100_000).all(|key| packed.get(key).map(Head::from) == expected(key)));
     }
 
     #[test]

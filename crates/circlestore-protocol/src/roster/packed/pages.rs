@@ -3,14 +3,20 @@
 //! The store's devices take over ten megabytes. In one buffer they would need as much again whenever
 //! they were packed or hashed, and an allocator may never give that back.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::OnceLock};
 
 use bytes::Bytes;
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer, de::Error as _, ser::SerializeSeq as _,
 };
 
+use super::Key;
+
 const ENTRIES_A_PAGE: usize = 256;
+/// A search starts among the keys that have the same so many first bits.
+const BUCKET_BITS: u32 = 12;
+/// Fewer keys than this stay in the processor's cache, where a search of all is as quick.
+const WORTH_BUCKETS: usize = 2048;
 
 /// How the entries are encoded.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,6 +31,8 @@ struct Stored<K> {
 pub(in crate::roster) struct Pages<K> {
     keys: Vec<(K, usize)>,
     values: PageValues,
+    /// Where each bucket's keys begin, and where the last one's end.
+    buckets: OnceLock<Box<[u32]>>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -35,6 +43,7 @@ impl<K> Default for Pages<K> {
         Self {
             keys: Vec::new(),
             values: PageValues::default(),
+            buckets: OnceLock::new(),
         }
     }
 }
@@ -46,9 +55,24 @@ impl<K> Pages<K> {
 
     pub(super) fn index_of(&self, key: K) -> Option<usize>
     where
-        K: Ord,
+        K: Key,
     {
-        self.keys.binary_search_by(|it| it.0.cmp(&key)).ok()
+        let search = |keys: &[(K, usize)]| keys.binary_search_by(|it| it.0.cmp(&key)).ok();
+        if self.keys.len() < WORTH_BUCKETS {
+            return search(&self.keys);
+        }
+        let bucket_of = |key: K| usize::from(key.prefix() >> (u16::BITS - BUCKET_BITS));
+        let buckets = self.buckets.get_or_init(|| {
+            let mut counts = vec![0; (1 << BUCKET_BITS) + 1];
+            (self.keys.iter()).for_each(|it| counts[bucket_of(it.0) + 1] += 1);
+            let sums = counts.into_iter().scan(0, |sum, count| {
+                *sum += count;
+                Some(*sum)
+            });
+            sums.collect()
+        });
+        let [start, end] = [0, 1].map(|it| buckets[bucket_of(key) + it] as usize);
+        Some(start + search(&self.keys[start..end])?)
     }
 
     pub(super) fn value(&self, index: usize) -> &[u8] {
@@ -177,7 +201,11 @@ impl<'de, K: Deserialize<'de>> Deserialize<'de> for Pages<K> {
             values.slice(std::mem::replace(&mut start, end)..end)
         };
         let values = PageValues(keys.chunks(ENTRIES_A_PAGE).map(page_of).collect());
-        Ok(Self { keys, values })
+        Ok(Self {
+            keys,
+            values,
+            buckets: OnceLock::new(),
+        })
     }
 }
 

@@ -91,20 +91,21 @@ impl StoreRoster {
     /// The live holders that a revocation ends: those it names, the named users', and the codes
     /// other than paper keys that any of them made.
     pub(super) fn ended_by(&self, users: &[UserId], devices: &[DeviceId]) -> BTreeSet<DeviceId> {
-        let mut ending: BTreeSet<_> = devices.iter().copied().collect();
-        ending.extend(self.descendants_since_proposal(users, devices));
+        let mut named = devices.to_vec();
+        named.extend(self.descendants_since_proposal(users, devices));
         for user in users {
-            ending.insert(DeviceId(user.0));
-            ending.extend(
+            named.push(DeviceId(user.0));
+            named.extend(
                 self.user(*user)
                     .into_iter()
                     .flat_map(|user| &user.principals),
             );
         }
+        let mut ending = BTreeSet::from_iter(named);
         // Only an admin makes codes for others, and only a whole user's end takes the replacement
         // codes for her. Any other code is found without going through all that are unused.
-        let owners: BTreeSet<_> = ending
-            .iter()
+        let owners: BTreeSet<_> = (ending.iter())
+            .take_while(|_| users.is_empty())
             .filter_map(|id| Some(self.principal(*id)?.user))
             .collect();
         let users: BTreeSet<_> = users.iter().collect();

@@ -497,7 +497,7 @@ fn read_paper_key(batch: &mut Batch<'_>, position: Position, maker: DeviceId, ke
 }
 
 fn note_revoked(batch: &mut Batch<'_>, revoked: &BTreeSet<DeviceId>) {
-    let rosters = &batch.sync_state.rosters;
+    let (rosters, mut users) = (&batch.sync_state.rosters, BTreeSet::new());
     for &id in revoked {
         let Some(principal) = rosters.store().principal(id) else {
             continue;
@@ -507,10 +507,9 @@ fn note_revoked(batch: &mut Batch<'_>, revoked: &BTreeSet<DeviceId>) {
             .codes
             .extend((!principal.is_device()).then_some(id));
         batch.unsaved.users.insert(principal.user);
-        batch
-            .unsaved
-            .members
-            .extend(rosters.circles_listing(principal.user));
+        if users.insert(principal.user) {
+            (batch.unsaved.members).extend(rosters.circles_listing(principal.user));
+        }
         // A device's proposals end with it.
         batch.unsaved.has_settings = true;
     }
