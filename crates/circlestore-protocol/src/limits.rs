@@ -73,6 +73,10 @@ pub const SHORT_BACKLOG: u64 = 256;
 /// A device whose outbox needs a roster change from beyond more entries than this says hello again, to get it first.
 pub const LONG_BACKLOG: u64 = 1024;
 
+/// A device that a busy relay has told to wait this long is one of many, and may well be refused again. So it tries
+/// again with one entry, and sends more as those are saved.
+pub const LONG_BUSY_MS: u32 = 1000;
+
 /// The most tags in a part's summary, and in each list of its guard.
 pub const TAGS: usize = 64;
 

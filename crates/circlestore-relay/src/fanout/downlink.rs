@@ -77,6 +77,12 @@ impl Downlink {
         }
     }
 
+    /// Whether it has been level with the log, and has neither rested nor been advised to load since.
+    pub fn is_live(&self) -> bool {
+        let claim = self.claim();
+        claim.class == Class::Live && claim.was_live
+    }
+
     /// Its app is off screen, and will come back as any other that was away.
     pub fn note_rest(&self) {
         self.state.lock().claim.was_live = false;

@@ -36,6 +36,7 @@ pub(crate) use self::{
     downlink::Downlink,
     line::Line,
     page::{Cursor, FeedPage, LIVE_PAGE_BYTES, Reader, revocation},
+    schedule::Tally,
     subscribers::{IdleSession, Interest, Subscription},
     window::DelaySample,
 };
@@ -72,8 +73,8 @@ pub(crate) struct FanOut {
     circles_scanned: Mutex<Position>,
 }
 
-/// Counts a session as having fallen behind the log, until it is dropped.
-pub(crate) struct FallenBehind(Arc<FanOut>);
+/// Counts a session until it is dropped.
+pub(crate) struct Tallied(Arc<FanOut>, Tally);
 
 impl FanOut {
     pub fn new(log: Arc<StoreLog>) -> Self {
@@ -118,17 +119,17 @@ impl FanOut {
         context.scheduler().note_delay(sample.delay, sample.weight);
     }
 
-    pub fn note_fallen_behind(self: &Arc<Self>) -> FallenBehind {
-        self.count_behind(1);
-        FallenBehind(self.clone())
+    pub fn tally(self: &Arc<Self>, tally: Tally) -> Tallied {
+        self.count(tally, 1);
+        Tallied(self.clone(), tally)
     }
 
-    fn count_behind(&self, change: isize) {
+    fn count(&self, tally: Tally, change: isize) {
         let context = &self.log.context();
-        context.metrics().sessions_behind.inc_by(change as i64);
-        self.schedule
-            .lock()
-            .count_behind(change, context.host().now());
+        if tally == Tally::Behind {
+            context.metrics().sessions_behind.inc_by(change as i64);
+        }
+        (self.schedule.lock()).count(tally, change, context.host().now());
     }
 
     /// Runs rounds for ever. There is one such task for each thread, and each starts once there is
@@ -240,8 +241,8 @@ impl FanOut {
     }
 }
 
-impl Drop for FallenBehind {
+impl Drop for Tallied {
     fn drop(&mut self) {
-        self.0.count_behind(-1);
+        self.0.count(self.1, -1);
     }
 }

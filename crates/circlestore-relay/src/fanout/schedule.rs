@@ -33,6 +33,14 @@ pub(super) enum Next {
     Wait(Option<Duration>),
 }
 
+/// A kind of session that is counted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Tally {
+    Live,
+    /// It is counted as live too.
+    Behind,
+}
+
 pub(super) struct Schedule {
     pace: Pace,
     /// By their numbers, with the latest time set for each to be served ahead of the round.
@@ -53,6 +61,8 @@ pub(super) struct Schedule {
     busy_since: Option<Duration>,
     /// How long the latest group had waited.
     round_lag: Duration,
+    /// The sessions that have reached the end of the log with all its writes, and those of them that have since fallen behind.
+    sessions_live: usize,
     sessions_behind: usize,
     many_behind_since: Option<Duration>,
 }
@@ -78,6 +88,7 @@ impl Schedule {
             overtaken_by: 0,
             busy_since: None,
             round_lag: Duration::ZERO,
+            sessions_live: 0,
             sessions_behind: 0,
             many_behind_since: None,
         }
@@ -214,10 +225,15 @@ impl Schedule {
             .note(sample, self.subscribers(), self.round_lag, now);
     }
 
-    pub fn count_behind(&mut self, change: isize, now: Duration) {
-        self.sessions_behind = self.sessions_behind.saturating_add_signed(change);
-        // A few slow devices are no reason to hold anyone else up.
-        let are_many = self.sessions_behind > GROUP_SIZE.max(self.subscribers() / 3);
+    pub fn count(&mut self, tally: Tally, change: isize, now: Duration) {
+        let count = match tally {
+            Tally::Live => &mut self.sessions_live,
+            Tally::Behind => &mut self.sessions_behind,
+        };
+        *count = count.saturating_add_signed(change);
+        // A few slow devices are no reason to hold anyone else up. But those that are still catching up are left
+        // out of the comparison, or all the live ones would be a few in a mass reconnect.
+        let are_many = self.sessions_behind > GROUP_SIZE.max(self.sessions_live / 3);
         self.many_behind_since = are_many.then(|| self.many_behind_since.unwrap_or(now));
     }
 
@@ -232,6 +248,24 @@ mod tests {
     use circlestore_protocol::Position;
 
     use super::*;
+
+    #[test]
+    fn live_sessions_that_fall_behind_are_not_hidden_by_a_crowd_that_is_catching_up() {
+        let progress = Progress {
+            head: Position(1),
+            at: Duration::ZERO,
+            is_serving: true,
+        };
+        let (mut schedule, second) = (Schedule::new(None), Duration::from_secs(1));
+        for _ in 0..5_000 {
+            schedule.add(UserId::default(), progress, Duration::ZERO);
+        }
+        schedule.count(Tally::Live, 1_200, Duration::ZERO);
+        schedule.count(Tally::Behind, 300, Duration::ZERO);
+        assert_eq!(schedule.lag(second), Duration::ZERO);
+        schedule.count(Tally::Behind, 900, second);
+        assert_eq!(schedule.lag(3 * second), 2 * second);
+    }
 
     #[test]
     fn busy_circles_on_a_crowded_thread_leave_the_round_most_of_the_turns() {

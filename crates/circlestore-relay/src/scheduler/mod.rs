@@ -8,7 +8,7 @@
 //! 1. Sending receipts and reading acknowledgements take no turn. Nor does a fan-out round, which keeps its thread for
 //!    longer while it is late.
 //! 2. Entries that are to be saved get the turns first, and then the live sessions.
-//! 3. Then come greetings, handshakes and catching up, each with a least share.
+//! 3. Then come greetings, handshakes, the entries that were queued offline and catching up, each with a least share.
 //!
 //! Nothing here is a rate. A turn is given whenever one is free, so more load never means less output.
 //!
@@ -117,6 +117,13 @@ impl Scheduler {
     /// Whether there is more work than the threads can do at once.
     pub fn is_full(&self) -> bool {
         self.state.lock().free <= 0 || self.host.is_crowded()
+    }
+
+    /// Whether more connections wait for urgent work than the threads take at once. No backlog is urgent.
+    pub fn is_pressed(&self) -> bool {
+        let order = &self.state.lock().order;
+        let backlogs = order.waiting(Class::Queued) + order.waiting(Class::CatchingUp);
+        order.len() - backlogs > self.width as usize
     }
 
     /// Whether a device that begins to catch up now will wait for others.

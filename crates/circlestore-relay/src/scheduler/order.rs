@@ -9,10 +9,10 @@ use std::{
 use circlestore_protocol::Position;
 
 /// A class that is waiting goes next once so many turns have gone to others, so none starves.
-const MOST_PASSED_OVER: [u32; CLASSES] = [0, 16, 16, 16, 24];
+const MOST_PASSED_OVER: [u32; CLASSES] = [0, 16, 16, 16, 16, 24];
 /// Within a class, one turn in so many goes to whoever has waited longest, whatever other devices claim.
 const TURNS_IN_A_CYCLE: u64 = 16;
-const CLASSES: usize = 5;
+const CLASSES: usize = 6;
 
 /// What a connection is doing, the most urgent first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub(crate) enum Class {
     Greeting,
     /// It has just been accepted.
     Handshake,
+    /// It has read an entry that its device made while it was offline.
+    Queued,
     /// Its session has yet to reach the end of the log.
     CatchingUp,
 }
@@ -87,7 +89,7 @@ impl Class {
     /// About how long its turn takes, beside the others'. A live session mostly wants one small block.
     pub(super) fn cost(self) -> isize {
         match self {
-            Self::Saving | Self::Live => 1,
+            Self::Saving | Self::Live | Self::Queued => 1,
             Self::Greeting | Self::Handshake | Self::CatchingUp => 4,
         }
     }
@@ -109,7 +111,7 @@ impl Claim {
     fn rank(self) -> Rank {
         match self.class {
             Class::Live if self.holds_up_writes => Rank::HoldsUpWrites,
-            Class::Saving | Class::Live | Class::Greeting => Rank::Equal,
+            Class::Saving | Class::Live | Class::Greeting | Class::Queued => Rank::Equal,
             Class::Handshake => Rank::Newest(self.connected_at),
             Class::CatchingUp => Rank::Furthest {
                 was_live: self.was_live,

@@ -17,11 +17,12 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 
-const CLASSES: [Class; 5] = [
+const CLASSES: [Class; 6] = [
     Class::Saving,
     Class::Live,
     Class::Greeting,
     Class::Handshake,
+    Class::Queued,
     Class::CatchingUp,
 ];
 const PAGE: usize = 128 << 10;
@@ -117,15 +118,15 @@ impl OneThread {
 
 #[derive(Default)]
 struct Outcome {
-    worked: [Cell<Duration>; 5],
-    longest_wait: [Cell<Duration>; 5],
+    worked: [Cell<Duration>; 6],
+    longest_wait: [Cell<Duration>; 6],
     /// How late work that takes no turn has been.
     latest_receipt: Cell<Duration>,
 }
 
 /// Each connection wants a turn, and then waits for its device. One in seven has a slow link, and every live device
 /// reports a delay.
-fn serve(seed: u64, connections: [usize; 5], length: Duration) -> Outcome {
+fn serve(seed: u64, connections: [usize; 6], length: Duration) -> Outcome {
     let (thread, scheduler) = &OneThread::with_scheduler();
     let (outcome, mut seeds) = (Outcome::default(), StdRng::seed_from_u64(seed));
     let connection = async |class: Class, mut rng: StdRng| {
@@ -170,7 +171,7 @@ fn output_does_not_fall_as_load_rises_and_every_class_makes_progress() {
     for seed in 0..4 {
         let mut most = Duration::ZERO;
         for each in [5, 20, 100, 1_000, 5_000] {
-            let outcome = serve(seed, [each; 5], length);
+            let outcome = serve(seed, [each; 6], length);
             let worked = outcome.worked.map(Cell::into_inner);
             let all = worked.iter().sum::<Duration>();
             let case = format!("seed {seed}, {each} of each: {worked:?}");
@@ -187,7 +188,7 @@ fn output_does_not_fall_as_load_rises_and_every_class_makes_progress() {
 fn live_sessions_wait_no_longer_for_thousands_that_return_than_for_dozens() {
     for seed in 0..4 {
         for returning in [50, 10_000] {
-            let connections = [10, 100, returning, returning, returning];
+            let connections = [10, 100, returning, returning, returning, returning];
             let outcome = serve(seed, connections, 2_000 * MS);
             let waits = outcome.longest_wait.map(Cell::into_inner);
             assert!(

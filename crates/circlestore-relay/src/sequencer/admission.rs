@@ -300,7 +300,7 @@ impl Admission {
             .user_behind(&entry)
             .filter(|_| is_for_everyone);
         self.author_shares.note_lag(load.lag, moment.now);
-        let wait = self.backlog_limit.wait(load, moment.now);
+        let wait = self.backlog_limit.wait(entry.author, load, moment.now);
         if let Some(wait) = wait.or_else(|| self.author_shares.wait(author?, moment.now)) {
             return Err(Refusal::Busy {
                 retry_ms: millis(wait),
@@ -349,8 +349,9 @@ impl Admission {
             source_state: source_state.map(|(_, state)| state.clone()),
             ..RecordNote::default()
         };
+        let device = entry.author;
         let full_record = self.file(entry, wraps, note, moment)?;
-        self.backlog_limit.admitted(load, moment.now);
+        self.backlog_limit.admitted(device, load, moment.now);
         if let Some((user, rate)) = rated {
             self.row_rates.admitted(user, bytes, rate, moment.now);
         }

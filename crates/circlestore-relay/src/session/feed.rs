@@ -24,8 +24,8 @@ use crate::{
     Unserved,
     checkpoints::{OfferPurpose, OfferRequest},
     fanout::{
-        Cursor, FallenBehind, FanOut, FeedPage, IdleSession, Interest, LIVE_PAGE_BYTES, Reader,
-        Subscription, revocation,
+        Cursor, FanOut, FeedPage, IdleSession, Interest, LIVE_PAGE_BYTES, Reader, Subscription,
+        Tallied, Tally, revocation,
     },
     host::millis,
     limits::{ReadLane, SessionPlace},
@@ -56,7 +56,7 @@ enum Standing {
     Arriving,
     Level,
     Behind {
-        _counted: FallenBehind,
+        _counted: Option<Tallied>,
     },
 }
 
@@ -67,6 +67,8 @@ pub(super) struct Feed {
     place: SessionPlace,
     stream: Stream,
     standing: Standing,
+    /// From when its blocks have first reached the end of the log.
+    live: Option<Tallied>,
     /// The device has been sent every roster change up to here.
     roster: Position,
     data: Cursor,
@@ -108,6 +110,7 @@ impl Feed {
             place: store.place_session(reader.id),
             stream,
             standing: Standing::Arriving,
+            live: None,
             roster: head,
             data: Cursor::new(start),
             started_at: hello.data.position,
@@ -459,6 +462,7 @@ impl Feed {
         if !has_more {
             if self.stream == Stream::Writes {
                 outlet.downlink().set_class(Class::Live);
+                (self.live).get_or_insert_with(|| self.fan_out.tally(Tally::Live));
             }
             self.standing = Standing::Level;
         } else {
@@ -489,7 +493,8 @@ impl Feed {
 
     fn fall_behind(&mut self) {
         if matches!(self.standing, Standing::Level) {
-            let _counted = self.fan_out.note_fallen_behind();
+            // A session without writes falls behind because its device is loading, which says nothing about the others.
+            let _counted = (self.live.as_ref()).map(|_| self.fan_out.tally(Tally::Behind));
             self.standing = Standing::Behind { _counted };
         }
     }

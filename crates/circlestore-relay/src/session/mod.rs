@@ -215,6 +215,8 @@ async fn converse(
         }
         outlet.send(&ToDevice::Again).await?;
         outlet.downlink().set_class(match opening {
+            // A device that stayed does not join those that are returning just because it needs its rosters sooner.
+            Opening::Checked if outlet.downlink().is_live() => Class::Live,
             Opening::Checked => Class::Greeting,
             Opening::ToSend(_) => Class::Live,
         });

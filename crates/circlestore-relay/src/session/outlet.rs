@@ -320,7 +320,7 @@ impl<'a> Outlet<'a> {
         // Thousands may be waiting, and each `Wait` costs as much as a block. In a session a device bears
         // three heartbeats' silence, and before that less.
         let beats = match downlink.claim().class {
-            Class::Saving | Class::Live | Class::CatchingUp => 4,
+            Class::Saving | Class::Live | Class::Queued | Class::CatchingUp => 4,
             Class::Greeting | Class::Handshake => 2,
         };
         tokio::select! {

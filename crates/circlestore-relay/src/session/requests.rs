@@ -213,11 +213,12 @@ impl Requests {
                     let reply = reply_to(busy, attempt, submission.entry.stamp.id);
                     return Ok(Handled::Reply(async { Ok(reply.into()) }.boxed()));
                 }
+                let class = if queued { Class::Queued } else { Class::Saving };
                 let (id, load) = (
                     submission.entry.stamp.id,
                     self.load(if is_paced { bytes } else { 0 }),
                 );
-                let answer = self.submit(attempt, submission, folded, load).await;
+                let answer = (self.submit((attempt, class), submission, folded, load)).await;
                 match self.files.get() {
                     Some(files) => files.claim_once_saved(id, answer),
                     None => answer,
@@ -410,15 +411,19 @@ impl Requests {
     }
 
     fn load(&self, paced_bytes: usize) -> RelayLoad {
-        let (limits, fan_out) = (&self.store.log.context().limits(), &self.store.fan_out);
-        RelayLoad {
-            cost: limits.time_to_pass_on(paced_bytes, fan_out.subscribers()),
+        let (context, fan_out) = (self.store.log.context(), &self.store.fan_out);
+        let load = RelayLoad {
+            cost: (context.limits()).time_to_pass_on(paced_bytes, fan_out.subscribers()),
             lag: fan_out.lag(),
+        };
+        match paced_bytes > 0 && context.scheduler().is_pressed() {
+            true => load.at_the_slowest_pace(),
+            false => load,
         }
     }
 
     /// Returns nothing if the relay is stopping.
-    async fn verify(&self, entry: Entry) -> Option<Result<VerifiedEntry, Denial>> {
+    async fn verify(&self, entry: Entry, class: Class) -> Option<Result<VerifiedEntry, Denial>> {
         if entry.author != self.device {
             return Some(Err(Denial::BadSignature));
         }
@@ -429,20 +434,20 @@ impl Requests {
             return Some(verify());
         }
         // In a burst, thousands that were all runnable would keep the fan-out and its heartbeats waiting for seconds.
-        let claim = Claim::new(Class::Saving, context.host().now());
+        let claim = Claim::new(class, context.host().now());
         context.scheduler().turn(claim).await;
         context.host().compute(verify).await
     }
 
     async fn submit(
         &self,
-        attempt: u32,
+        (attempt, class): (u32, Class),
         Submission { entry, wraps }: Submission,
         folded: Option<circlestore_protocol::Position>,
         load: RelayLoad,
     ) -> AwaitedAnswer<Box<ToDevice>> {
         let (log, id) = (&self.store.log, entry.stamp.id);
-        let Some(verified) = self.verify(entry).await else {
+        let Some(verified) = self.verify(entry, class).await else {
             return async { Err(CloseReason::Unavailable.into()) }.boxed();
         };
         match verified {

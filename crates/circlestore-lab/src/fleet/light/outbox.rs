@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use circlestore_protocol::{
     Audience, Body, Composer, Denial, Entry, Intent, PartSlot, Position, Rejection, Rosters, Stamp,
     Submission, Unready, UnsealedPart, Write, WriteId, WriteKind,
-    limits::{IN_FLIGHT_ENTRIES, SHORT_BACKLOG},
+    limits::{IN_FLIGHT_ENTRIES, LONG_BUSY_MS, SHORT_BACKLOG},
     message::{EntryReceipt, Refusal, ToRelay},
 };
 
@@ -29,6 +29,8 @@ pub struct Outbox {
     items: VecDeque<Item>,
     /// How many of the first items have been sent on this connection.
     in_flight: usize,
+    /// How many fewer may be, since a long `Busy`. As in the library, each that is saved gives one back.
+    withheld: usize,
     last: Stamp,
     attempt: u32,
     /// Nothing is sent until the rosters have been read this far, and this time has come.
@@ -131,7 +133,7 @@ impl Outbox {
             .in_flight
             .checked_sub(1)
             .map(|last| &self.items[last].task);
-        self.in_flight < self.items.len().min(IN_FLIGHT_ENTRIES)
+        self.in_flight < self.items.len().min(IN_FLIGHT_ENTRIES - self.withheld)
             && !matches!(last, Some(Task::Change(_)))
     }
 }
@@ -194,6 +196,7 @@ impl Light {
             return;
         };
         outbox.in_flight -= usize::from(index < outbox.in_flight);
+        outbox.withheld = outbox.withheld.saturating_sub(1);
         if let Task::Change(_) = item.task {
             outbox.hold = outbox.hold.max(position);
         }
@@ -260,6 +263,9 @@ impl Light {
             }
         }
         self.outbox.restart();
+        if matches!(refusal, Refusal::Busy { retry_ms } if retry_ms >= LONG_BUSY_MS) {
+            self.outbox.withheld = IN_FLIGHT_ENTRIES - 1;
+        }
         if !matches!(refusal, Refusal::Busy { .. }) {
             self.outbox.hold = self.outbox.hold.max(at);
         }

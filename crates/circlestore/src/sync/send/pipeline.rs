@@ -331,6 +331,9 @@ impl Pipeline {
             Refusal::Restored | Refusal::StoreSuspended | Refusal::StoreFull => {
                 self.withheld_flights = limits::IN_FLIGHT_ENTRIES - 1
             }
+            Refusal::Busy { retry_ms } if retry_ms >= limits::LONG_BUSY_MS => {
+                self.withheld_flights = limits::IN_FLIGHT_ENTRIES - 1
+            }
             _ => {}
         }
         // A refusal that names no entry in flight counts for the newest, so that no lane goes on at once.
@@ -361,6 +364,16 @@ impl Pipeline {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn only_one_entry_is_tried_after_a_long_wait_for_a_busy_relay() {
+        let room_after = |retry_ms| {
+            let (mut pipeline, busy) = (Pipeline::default(), Refusal::Busy { retry_ms });
+            pipeline.refused(0, 0, WriteId([1; 8]), busy, Position(1));
+            pipeline.room().0
+        };
+        assert_eq!([250, 8_000].map(room_after), [limits::IN_FLIGHT_ENTRIES, 1]);
+    }
 
     #[test]
     fn few_entries_follow_a_failed_guard_until_some_have_been_saved() {
