@@ -8,7 +8,7 @@ use circlestore_protocol::{
     message::DueChange,
 };
 
-use super::{context::SendContext, openings, pipeline::Pipeline, used_code};
+use super::{context::SendContext, openings, pipeline::Pipeline, showings::Showings, used_code};
 use crate::sync::{scope::Scope, state::SyncState};
 
 /// Every holder of a key hears an ask for it. Each waits up to this long for each other one, so
@@ -44,6 +44,8 @@ pub(super) struct UpkeepMoment {
     pub is_hurried: bool,
     /// The outbox has something to send.
     pub outbox_waits: bool,
+    /// It has any item at all, even one that cannot go yet or only awaits its verdict.
+    pub outbox_has_items: bool,
     /// The store's first rows must be in the log before any further change.
     pub owes_first_rows: bool,
 }
@@ -74,6 +76,7 @@ pub(super) struct KeyUpkeep {
     due_changes: Vec<DueChange>,
     /// When to open an epoch in each circle that waits for a member to show its keys.
     show_at: BTreeMap<Audience, u64>,
+    showings: Showings,
     /// Whether an upkeep task has gone out since the outbox last had a turn.
     went_last: bool,
 }
@@ -154,6 +157,9 @@ impl KeyUpkeep {
         moment: UpkeepMoment,
     ) -> Option<Intent> {
         let now_ms = moment.now_ms;
+        if moment.outbox_has_items {
+            self.showings.note_writing(now_ms);
+        }
         if std::mem::take(&mut self.is_sync_wanted) {
             self.end_pauses_early(now_ms);
         }
@@ -213,15 +219,30 @@ impl KeyUpkeep {
             self.note_ask((audience, epoch), now_ms);
         }
         self.list = Some(list);
-        let upkeep_task = upkeep_task.or_else(|| self.next_idle_task(pipeline, moment));
+        let upkeep_task = upkeep_task
+            .or_else(|| (self.showings.take(now_ms, moment.is_hurried)).map(openings::opening))
+            .or_else(|| self.next_idle_task(pipeline, moment));
+        if let Some(next) = self.showings.next_at() {
+            context.outgoing.wake_by(next);
+        }
         self.went_last = upkeep_task.is_some();
         upkeep_task
     }
 
     /// The first task that is left, if it is to go out with the last one.
-    pub(super) fn next_task_if(&mut self, joins: impl FnOnce(&Intent) -> bool) -> Option<Intent> {
+    pub(super) fn next_task_if(
+        &mut self,
+        is_hurried: bool,
+        joins: impl FnOnce(&Intent) -> bool,
+    ) -> Option<Intent> {
         let list = self.list.as_mut()?;
-        joins(&list.first()?.1).then(|| list.remove(0).1)
+        match list.first() {
+            Some((_, task @ Intent::Open { .. })) => joins(task).then(|| list.remove(0).1),
+            _ => (self
+                .showings
+                .take_along(is_hurried, |it| joins(&openings::opening(it))))
+            .map(openings::opening),
+        }
     }
 
     /// Nothing depends on these, so they wait until the device has nothing else to send.
@@ -289,12 +310,7 @@ impl KeyUpkeep {
             let due = due.unwrap_or_else(|| spread(audience, revoked));
             self.show_at.insert(audience, due);
         }
-        let first_showing = list.len();
-        list.extend(self.show_at.iter().map(|(&audience, &due)| {
-            let void = Vec::new();
-            (due, Intent::Open { audience, void })
-        }));
-        let showings = first_showing..list.len();
+        self.showings.list(&self.show_at);
         let earlier = std::mem::take(&mut self.answer_at);
         for ((audience, epoch), devices) in answerable_asks(sync_state, audiences) {
             let due = earlier
@@ -311,7 +327,7 @@ impl KeyUpkeep {
                 },
             ));
         }
-        for (_, task) in list[..showings.start].iter().chain(&list[showings.end..]) {
+        for (_, task) in &list {
             if let Intent::AskKey { audience, .. }
             | Intent::Open { audience, .. }
             | Intent::Rewrap { audience, .. } = *task

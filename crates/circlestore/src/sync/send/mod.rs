@@ -31,6 +31,7 @@ mod rejections;
 pub(super) mod resumes;
 mod runs;
 pub(super) mod sender;
+mod showings;
 pub(super) mod unasked;
 mod uploads;
 mod used_code;

@@ -94,6 +94,7 @@ fn send_upkeep_task(
         is_time_fresh: replica.clock.is_fresh(),
         is_hurried: replica.session.is_awaited(),
         outbox_waits,
+        outbox_has_items: replica.session.has_work(),
         owes_first_rows: replica.session.owes_first_rows(),
     };
     let mut context = SendContext::of(replica);
@@ -109,7 +110,9 @@ fn send_upkeep_task(
         if joins(&task) {
             while !sender.pipeline.has_a_full_run()
                 && sender.pipeline.room().0 > 0
-                && let Some(task) = sender.key_upkeep.next_task_if(&mut joins)
+                && let Some(task) = sender
+                    .key_upkeep
+                    .next_task_if(moment.is_hurried, &mut joins)
             {
                 try_task(sender, &mut context, basis, &task);
             }
