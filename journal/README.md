@@ -184,6 +184,7 @@ A page is written at the time and then left as it is, so older ones use words an
 
 | page | status |
 | --- | --- |
+| [Tracing the mass reconnect](tracing-the-reconnect.md) | current |
 | [Where the time goes](where-the-time-goes.md) | current |
 | [The simulation](simulation.md) | current |
 | [Checking the checkers](checking-the-checkers.md) | current |

@@ -3,7 +3,7 @@
 **The problem.** In a mass reconnect, connected devices waited 20 s and all returning ones were current after 62 s, while the relays were [30% idle](where-the-time-goes.md). A burst of 34,000 writes on one thread took 38 s to reach everyone.
 Four mechanisms shared a relay's time: concurrency limits for handshakes, for pages and for verifying, and one rate for all backlogs. A live session that slipped one page joined the backlogs. The rate fell whenever acknowledgements were read late, which the relay itself caused.
 
-**Neither target is met.** The collapse is gone, and the time now goes where the last section says.
+**Neither target is met.** The collapse is gone, and the last section says where the time went afterwards.
 
 ## The limits
 
@@ -60,10 +60,22 @@ The changes were not timed one by one. These are what the traces can tell apart:
 - **Giving a late round three quarters of the thread.** The burst's loads then had a quarter.
 - **Admitting queued writes four times more slowly while a crowd catches up.** It was meant to shorten the crowd's way. It mostly delayed the drain, and was removed.
 
-## Where the time goes now
+## Three alternating runs
+
+These are of the reconnect, with a device that was live going first. [A trace](tracing-the-reconnect.md) later found why so little had moved.
+
+| | 064a63d9 | 3f846d2d |
+| --- | --- | --- |
+| visible p99 of those who stayed, s | 28.5, 21.4, 13.8 | 12.1, 8.3, 15.0 |
+| saved p99, s | 12.4, 9.4, 11.9 | 12.4, 7.3, 15.2 |
+| saved p50, ms | 10.2, 8.8, 10.1 | 17.1, 20.1, 17.8 |
+| all current, s | 58.9, 69.1, 56.0 | 53.6, 48.8, 52.8 |
+| saved a second | 1,076, 1,081, 1,073 | 800, 878, 874 |
+
+## Where the time went then
 
 - **The reconnect's p99 is mostly one device.** The busiest writer runs the whole library. It fell behind, was advised to load, and waited among the returning devices, so 570 of its writes waited up to 20 s.
-  Light devices that stayed had a saved p99 of 5.4 s, in the first seconds, when the generator was late too. A device that was live now goes before all that return. That should end the first, and **has not been measured**.
+  Light devices that stayed had a saved p99 of 5.4 s, in the first seconds, when the generator was late too. A device that was live now goes before all that return. That [did not end it](#three-alternating-runs).
 - **The drain is slower than its cap.** About 500 queued writes a second get in once all are live. The relays then use 6 of 9 cores on rounds of 60 ms, and refuse up to 4,000 entries a second as `Busy`, each after verifying it.
   A device that was told when to come back, and then kept its place, would save that.
 - **Returning devices do not follow by checkpoints until the backlog has drained.** They become live, and are sent each queued write. That was not built, since they would then not be current until the end.
