@@ -125,6 +125,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [A load as stages](load-stages.md) | current |
 | [A migration in a staging copy](migrations-in-a-copy.md) | current |
 | [Statistics for the indexes on references](reference-statistics.md) | not built |
+| [Last month's app](last-months-app.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
 | [Where the time goes when an app opens](opening-timelines.md) | current |

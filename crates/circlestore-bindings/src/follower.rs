@@ -279,7 +279,9 @@ impl Follower {
             self.out_of_touch = None;
         }
         if let Some(call) = self.rounds.observe(&self.syncer) {
-            self.actions.extend(self.waiters.succeed_through(call));
+            let outcome = self.syncer.require_current_app().map_err(Into::into);
+            self.actions
+                .extend(self.waiters.end_through(call, &outcome));
         }
         match self.syncer.standing() {
             SyncStatus::Revoked => self.end(),

@@ -35,6 +35,7 @@ impl Native {
             key: opening.key.map(Into::into),
             allow_plain: opening.allow_plain,
             root_certificates: opening.root_certificates.clone(),
+            schema: opening.schema,
             ..Options::default()
         };
 

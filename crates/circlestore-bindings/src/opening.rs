@@ -29,6 +29,8 @@ pub struct OpenRequest {
     pub root_certificates: Option<PathBuf>,
     /// Asks for the diagnostic log.
     pub log_level: Option<LogLevel>,
+    /// The schema that the app was written for, as `Device::set_app_schema` takes it.
+    pub schema: Option<u32>,
 }
 
 impl OpenRequest {

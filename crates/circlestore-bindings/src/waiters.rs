@@ -37,8 +37,8 @@ impl Waiters {
         self.answer(outcome, |_| true)
     }
 
-    pub fn succeed_through(&mut self, call: u64) -> Vec<HostAction> {
-        self.answer(&Ok(()), |waiter| waiter.call <= call)
+    pub fn end_through(&mut self, call: u64, outcome: &Result<(), Failure>) -> Vec<HostAction> {
+        self.answer(outcome, |waiter| waiter.call <= call)
     }
 
     pub fn fail_overdue(&mut self, now: u64, failure: Failure) -> Vec<HostAction> {

@@ -181,6 +181,8 @@ fn hidden_audiences(status: &Status, names: &Names) -> Vec<Finding> {
     let findings = status.audiences.iter().filter_map(|(id, audience)| {
         let name = names.get(*id);
         match (&audience.error, audience.state) {
+            // The sync has said so.
+            (Some(error), _) if error == "UpdateNeeded" => None,
             (Some(error), _) => {
                 let message = format!(
                     "The key of {name} is missing. Any member who has it sends it on syncing."

@@ -38,6 +38,9 @@ pub struct FolderArguments {
     key_file: Option<PathBuf>,
     #[arg(skip)]
     key: Option<FolderKey>,
+    /// See [`crate::app_schema`].
+    #[arg(skip)]
+    pub app_schema: Option<u32>,
 }
 
 impl FolderArguments {
@@ -62,6 +65,7 @@ impl FolderArguments {
             key: self.key.clone(),
             allow_plain: self.allow_plain || self.remembered(ALLOW_PLAIN)?.is_some(),
             root_certificates: self.ca.clone().or(self.remembered(AUTHORITY)?),
+            schema: self.app_schema,
             ..Options::default()
         })
     }

@@ -3,6 +3,7 @@
 
 mod administration;
 mod advice;
+mod app_schema;
 mod arguments;
 mod audit;
 mod backup;
@@ -41,7 +42,7 @@ mod watch;
 
 use std::process::ExitCode;
 
-use clap::{Parser, error::ErrorKind};
+use clap::{CommandFactory, FromArgMatches, error::ErrorKind};
 use serde_json::json;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -97,7 +98,7 @@ fn main() -> ExitCode {
             .take_while(|word| word != "--")
             .any(|word| word == "--json"),
     };
-    let result = match Arguments::try_parse() {
+    let result = match parse_arguments() {
         Ok(arguments) => run(arguments, output),
         Err(error) => explain_usage(error, output),
     };
@@ -108,6 +109,15 @@ fn main() -> ExitCode {
             failure.exit_code()
         }
     }
+}
+
+fn parse_arguments() -> std::result::Result<Arguments, clap::Error> {
+    let mut command = app_schema::with_option(Arguments::command(), true);
+    let matches = command.try_get_matches_from_mut(std::env::args_os())?;
+    let mut arguments =
+        Arguments::from_arg_matches(&matches).map_err(|it| it.format(&mut command))?;
+    arguments.folder.app_schema = app_schema::given_in(&matches);
+    Ok(arguments)
 }
 
 fn run(

@@ -38,7 +38,13 @@ struct ColumnType {
 }
 
 pub fn run(device: &Device, kysely: bool, output: Output) -> Result<()> {
-    let source = source(&read_tables(device)?, kysely);
+    let mut source = source(&read_tables(device)?, kysely);
+    let stated = device.query("PRAGMA user_version", &[])?.rows.concat();
+    if let [Value::Integer(version @ 1..)] = stated[..] {
+        source += &format!(
+            "\n/** Give it to `open` as the option `schema`. */\nexport const schema = {version};\n"
+        );
+    }
     output.reply(json!({ "types": source }), source.trim_end())
 }
 

@@ -41,10 +41,14 @@ struct HandedOn {
 
 impl Database {
     pub fn open(file: PageFile, number: u64) -> Result<Self> {
+        Self::open_under(file, number, LockName::writer_of(number))
+    }
+
+    pub fn open_under(file: PageFile, number: u64, writer: LockName) -> Result<Self> {
         let versions = file.open_versions()?;
         versions.log.catalog().database(number)?;
         Ok(Self {
-            writer_lock: file.disk.open_lock(LockName::writer_of(number))?,
+            writer_lock: file.disk.open_lock(writer)?,
             append_lock: file.disk.open_lock(LockName::Append)?,
             file,
             number,

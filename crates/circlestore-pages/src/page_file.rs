@@ -169,6 +169,12 @@ impl PageFile {
         sqlite::connect(self, Database::open(self.clone(), database)?)
     }
 
+    /// The same, for a database that is only ever written inside a write transaction on another. That keeps merges out.
+    pub fn connect_as_second(&self, database: u64) -> Result<Connection> {
+        let database = Database::open_under(self.clone(), database, LockName::SecondWriter)?;
+        sqlite::connect(self, database)
+    }
+
     /// The numbers of the databases, in rising order.
     pub fn databases(&self) -> Result<Vec<u64>> {
         self.with_latest(|log| log.catalog().databases().map(|it| it.0).collect())

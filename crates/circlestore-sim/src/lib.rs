@@ -20,6 +20,7 @@
 //!   in four plays that too.
 //! - `handovers` has circles change hands through holds, suspensions, passes, sign-outs and backups, and checks that
 //!   none loses its last key. One seed in eight plays it.
+//! - `old_apps` keeps an app in the first schema through migrations, removals, kills and restores. One seed in twenty plays it.
 //! - `tokens` gives every row a token of its own, and checks that no write reaches another row under a reused key.
 //!   It has seeds of its own.
 //! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
@@ -48,6 +49,7 @@ mod marker;
 mod migrating;
 mod mix;
 mod mutants;
+mod old_apps;
 #[cfg(test)]
 mod regressions;
 mod remedies;

@@ -47,6 +47,8 @@ pub struct Player {
     disk: Disk,
     dice: Arc<Dice>,
     rules: CheckpointRules,
+    /// What its app says whenever it opens the device.
+    app_schema: Option<u32>,
     syncer: Syncer,
     connection: Option<ConnectionId>,
     dial_at: u64,
@@ -80,6 +82,8 @@ pub struct Stage {
     /// Whether a device may be given a code that does not work.
     pub tries_dead_codes: bool,
     pub publishes: bool,
+    /// The key of the devices that are added from now on.
+    pub key: Option<[u8; 32]>,
     /// Whether the retention is so short that the relay trims its log and its rosters.
     pub trims: bool,
     /// If they are kept: the log's last position, and the records that have not been taken.
@@ -98,6 +102,7 @@ impl Stage {
         Self {
             relay: relay_on(&engine, &mut rng, 0, false),
             trims: false,
+            key: None,
             suspends: false,
             tries_dead_codes: false,
             appended: None,
@@ -125,7 +130,7 @@ impl Stage {
         &mut self,
         make: impl FnOnce(Storage, Arc<dyn Entropy>) -> circlestore::Result<Device>,
     ) -> Checked<usize> {
-        let disk = Disk::holding(Image::blank(None));
+        let disk = Disk::holding(Image::blank(self.key));
         let dice = Arc::new(Dice::new(&mut self.rng, self.clock.clone()));
         let device = make(disk.storage(), dice.clone())?;
         let index = self.players.len();
@@ -155,6 +160,7 @@ impl Stage {
             disk,
             dice,
             rules,
+            app_schema: None,
             connection: None,
             dial_at: 0,
         });
@@ -168,6 +174,16 @@ impl Stage {
 
     pub fn device(&self, player: usize) -> Device {
         self.players[player].device.clone()
+    }
+
+    pub fn disk(&self, player: usize) -> &Disk {
+        &self.players[player].disk
+    }
+
+    /// Starts the device again, with an app that was written for this schema.
+    pub fn set_app_schema(&mut self, player: usize, schema: u32) -> Checked {
+        self.players[player].app_schema = Some(schema);
+        self.crash(player, None).map(drop)
     }
 
     pub fn store(&self) -> StoreId {
@@ -449,6 +465,9 @@ impl Stage {
         player.was_restored |= older.is_some();
         player.disk = Disk::holding(older.unwrap_or_else(|| image.clone()));
         player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;
+        if let Some(schema) = player.app_schema {
+            player.device.set_app_schema(schema)?;
+        }
         player.syncer = Syncer::new(&player.device)?;
         Ok(image)
     }

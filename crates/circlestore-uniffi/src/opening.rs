@@ -52,6 +52,9 @@ pub struct Options {
     /// commit first. Later writes are lost, unless a relay has them.
     #[uniffi(default = false)]
     pub salvage: bool,
+    /// The `PRAGMA user_version` that the app was written for. It then goes on working after a later migration.
+    #[uniffi(default = None)]
+    pub schema: Option<u32>,
 }
 
 impl Options {
@@ -64,6 +67,7 @@ impl Options {
             allow_plain: self.allow_plain,
             root_certificates: self.root_certificates.clone().map(Into::into),
             log_level: self.log_level,
+            schema: self.schema,
         })
     }
 }

@@ -231,9 +231,13 @@ impl Core {
                     .and_then(|()| Device::join_in(files, entropy, &code))
             }
         };
+        let device = device?;
+        if let Some(schema) = opening.schema {
+            device.set_app_schema(schema)?;
+        }
         let (sender, notices) = mpsc::channel();
         let tell: Tell = Arc::new(move |notice| drop(sender.send(notice)));
-        let session = AppSession::new(device?, tell.clone());
+        let session = AppSession::new(device, tell.clone());
         Ok(Self {
             _diagnostics: opening.start_diagnostics(&tell),
             session,

@@ -104,6 +104,15 @@ impl EncryptedFiles {
         result.map_err(|error| named(error, &self.path))
     }
 
+    fn if_connected(&self, outcome: Result<Connection, PageError>) -> Result<Option<Connection>> {
+        let mut connection = match outcome {
+            Err(PageError::NoDatabase(_)) => return Ok(None),
+            other => self.named(other)?,
+        };
+        connection.busy_handler(Some(wait_while_busy))?;
+        Ok(Some(connection))
+    }
+
     /// Another process can hold a lock for a moment, while it opens the file or before it has noticed
     /// a switch.
     fn patiently<T>(&self, change: impl Fn() -> Result<T, PageError>) -> Result<T> {
@@ -123,12 +132,11 @@ impl DatabaseFiles for EncryptedFiles {
     }
 
     fn open(&self, number: u64) -> Result<Option<Connection>> {
-        let mut connection = match self.file.connect(number) {
-            Err(PageError::NoDatabase(_)) => return Ok(None),
-            other => self.named(other)?,
-        };
-        connection.busy_handler(Some(wait_while_busy))?;
-        Ok(Some(connection))
+        self.if_connected(self.file.connect(number))
+    }
+
+    fn open_old_copy(&self, number: u64) -> Result<Option<Connection>> {
+        self.if_connected(self.file.connect_as_second(number))
     }
 
     fn start_copy(&self, _: &Connection, number: u64) -> Result<Box<dyn FileCopy>> {

@@ -261,6 +261,11 @@ pub enum Error {
          and its writes stay pending"
     )]
     UpdateNeeded,
+    #[error(
+        "this app was written for schema {app}, and the store needs one for schema {needed} or later; update the app. \
+         Writes that it has committed are converted and sent"
+    )]
+    AppOutdated { app: u32, needed: u32 },
     #[error("the relay broke the rules: {0}; nothing of it was applied, so tell the store's admin")]
     RelayTampered(#[from] Tampering),
     #[error(
@@ -451,7 +456,9 @@ impl Error {
             | Self::JoinWouldDestroy
             | Self::DescendantsWouldDestroy(_) => Rejection::WouldDestroy.name(),
             Self::BadCode(BadCode::Garbled) => "BadCode",
-            Self::BadCode(BadCode::Newer) | Self::UpdateNeeded => "UpdateNeeded",
+            Self::BadCode(BadCode::Newer) | Self::UpdateNeeded | Self::AppOutdated { .. } => {
+                "UpdateNeeded"
+            }
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
             Self::UnknownItem(_) => "UnknownItem",
             Self::WaitTimeout { .. } => "WaitTimeout",

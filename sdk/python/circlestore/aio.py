@@ -49,6 +49,8 @@ class Options(TypedDict, total=False):
     """32 bytes that encrypt the database."""
     salvage: bool
     """For an encrypted folder that has failed as `DatabaseDamaged`: cuts it back to its last whole commit first."""
+    schema: int
+    """The `PRAGMA user_version` that the app was written for. It then goes on working after a later migration."""
     allow_plain: bool
     """Allows `ws://` to another machine."""
     root_certificates: str

@@ -36,6 +36,7 @@ export interface Opening {
   enrolment: Enrolment;
   /** In Base64. */
   key?: string;
+  schema?: number;
   salvage?: boolean;
   allowPlain?: boolean;
   rootCertificates?: string;

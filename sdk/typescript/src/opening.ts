@@ -22,7 +22,9 @@ export interface Ways {
   open(name: string, options?: Options): Promise<Device>;
 }
 
-const OPTIONS = "key salvage allowPlain rootCertificates logLevel onEvent online expect relays".split(" ");
+const OPTIONS = "key schema salvage allowPlain rootCertificates logLevel onEvent online expect relays".split(
+  " ",
+);
 const KEY_BYTES = 32;
 
 function founding(store: NewStore | ImportedStore): Enrolment {
@@ -34,7 +36,7 @@ function founding(store: NewStore | ImportedStore): Enrolment {
 
 export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
-    const { key, salvage, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
+    const { key, schema, salvage, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
     checkOptions("a device", options, OPTIONS);
     if (key !== undefined && !(key instanceof Uint8Array && key.length === KEY_BYTES)) {
       throw new CirclestoreError("BadArgument", `a key must be a Uint8Array of ${KEY_BYTES} bytes`);
@@ -42,9 +44,23 @@ export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): W
     if (online !== undefined && typeof online !== "boolean") {
       throw new CirclestoreError("BadArgument", "online must be true or false");
     }
+    if (schema !== undefined && !(Number.isInteger(schema) && schema >= 0 && schema < 2 ** 32)) {
+      throw new CirclestoreError(
+        "BadArgument",
+        "schema must be the whole number that PRAGMA user_version gives",
+      );
+    }
     const listeners = new Listeners();
     if (onEvent) listeners.subscribe(onEvent);
-    const opening = { enrolment, key: key && toBase64(key), salvage, allowPlain, rootCertificates, logLevel };
+    const opening = {
+      enrolment,
+      key: key && toBase64(key),
+      schema,
+      salvage,
+      allowPlain,
+      rootCertificates,
+      logLevel,
+    };
     const host = await openHost(name, opening, (notice) => listeners.hear(notice));
     try {
       if (enrolment.how !== "open") {

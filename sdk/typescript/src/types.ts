@@ -249,6 +249,8 @@ export interface Options {
   key?: Uint8Array;
   /** Node only, for an encrypted folder that has failed as `DatabaseDamaged`: cuts it back to its last whole commit first. */
   salvage?: boolean;
+  /** The `PRAGMA user_version` that the app was written for. It then goes on working after a later migration. */
+  schema?: number;
   /** Allows `ws://` to another machine. */
   allowPlain?: boolean;
   /** Node only: a PEM file of root certificates to trust beside the system's. */

@@ -104,6 +104,8 @@ pub enum LockName {
     EvenWriter,
     /// The same for odd numbers, so that a database and its copy can be written at once.
     OddWriter,
+    /// The same for a database that is written only while another's lock is held, whatever its number.
+    SecondWriter,
     /// Held while one frame is appended.
     Append,
 }

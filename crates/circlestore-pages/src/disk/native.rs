@@ -210,6 +210,7 @@ impl Disk for NativeDisk {
             LockName::Merge => "-merge.lock",
             LockName::EvenWriter => "-even.lock",
             LockName::OddWriter => "-odd.lock",
+            LockName::SecondWriter => "-second.lock",
             LockName::Append => "-append.lock",
         };
         let file = private().create(true).open(self.beside(suffix))?;

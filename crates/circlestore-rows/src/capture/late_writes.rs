@@ -84,6 +84,16 @@ impl<'a> LateWrites<'a> {
         })
     }
 
+    /// Adds the write `id`, which has done what is `shown`, to the `earlier` ones.
+    pub fn note_earlier(&self, shown: &Undo, (id, earlier): (WriteId, &mut EarlierEdits)) {
+        for (key, edit) in self.seen_rows(shown).filter(|it| it.1.new.is_some()) {
+            let width = edit.row().map_or(0, Vec::len);
+            for column in (0..width).filter(|&it| edit.changes_any(&[it])) {
+                earlier.0.entry((key.clone(), column)).or_default().push(id);
+            }
+        }
+    }
+
     /// Makes the draft what is to be sent now. Returns false if it must lose, and its changes are then as they were.
     ///
     /// `shown` is what it did when it was last applied, and `met_by` the migration that then met those very rows.
@@ -111,14 +121,8 @@ impl<'a> LateWrites<'a> {
             originals: Vec::new(),
         };
         let converted = converting.write(draft.clone());
-        for (key, edit) in self
-            .seen_rows(shown)
-            .filter(|it| met_by.is_some() && it.1.new.is_some())
-        {
-            let width = edit.row().map_or(0, Vec::len);
-            for column in (0..width).filter(|&it| edit.changes_any(&[it])) {
-                earlier.0.entry((key.clone(), column)).or_default().push(id);
-            }
+        if met_by.is_some() {
+            self.note_earlier(shown, (id, earlier));
         }
         match converted {
             Err(Error::Rule(_)) => {

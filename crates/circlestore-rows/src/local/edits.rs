@@ -117,7 +117,7 @@ impl LocalEdits {
     }
 
     /// Has a local table copied whole at the switch.
-    pub(super) fn stop_noting_edits_of(&self, connection: &Connection, table: &str) -> Result<()> {
+    pub(crate) fn stop_noting_edits_of(&self, connection: &Connection, table: &str) -> Result<()> {
         if !self.0.is_empty() {
             let delete = format!("DELETE FROM {NOTED} WHERE name = ?");
             connection.execute(&delete, [table])?;
@@ -162,14 +162,40 @@ pub(crate) fn repeat_edits_of(
     local_tables: &LocalTables,
     original: OriginalDatabase<'_>,
 ) -> Result<bool> {
-    let from = original.tables.connection();
     stop_noting_edits(connection)?;
-    let has_new_tables = copy_changed_local_tables(connection, local_tables, original)?;
+    let has_new_tables = repeat_local_edits_of(connection, local_tables.names(), original)?;
+    Ok(copy_searches(connection, original.tables.connection())? || has_new_tables)
+}
+
+/// The same without the search indexes. Of the local tables here, only the `shared` ones are dropped if `original` has not
+/// kept them.
+pub(crate) fn repeat_local_edits_of<'n>(
+    connection: &Connection,
+    shared: impl Iterator<Item = &'n str>,
+    original: OriginalDatabase<'_>,
+) -> Result<bool> {
+    let from = original.tables.connection();
+    let has_new_tables = copy_changed_local_tables(connection, shared, original)?;
     for (name, table) in original.carried() {
         table.copy_rows(from, connection, edited_keys(from, name)?)?;
     }
     copy_local_indexes(connection, from)?;
-    Ok(copy_searches(connection, from)? || has_new_tables)
+    Ok(has_new_tables)
+}
+
+/// Starts the list of edited rows afresh, for every local table that there is now. Returns whether those are other tables.
+pub(crate) fn forget_noted_edits(
+    connection: &Connection,
+    local_tables: &LocalTables,
+    local_edits: &LocalEdits,
+) -> Result<bool> {
+    state::run(connection, &format!("DELETE FROM {EDITED}"))?;
+    let mut has_new_tables = false;
+    for name in (local_tables.names()).filter(|it| !local_edits.0.contains_key(*it)) {
+        connection.execute(&format!("INSERT INTO {NOTED} VALUES (?)"), [name])?;
+        has_new_tables = true;
+    }
+    Ok(has_new_tables)
 }
 
 /// Checks that a table here has the rows that it has in `original`, as far as the switch will
@@ -193,20 +219,21 @@ pub(crate) fn check_unedited_rows(
 
 /// Drops and copies the local tables that have been created, altered or dropped in `original`.
 /// Returns whether there were any.
-fn copy_changed_local_tables(
+fn copy_changed_local_tables<'n>(
     connection: &Connection,
-    local_tables: &LocalTables,
+    shared: impl Iterator<Item = &'n str>,
     original: OriginalDatabase<'_>,
 ) -> Result<bool> {
     let is_changed = |name: &&str| !original.local_edits.0.contains_key(*name);
     let (from, mut has_any) = (original.tables.connection(), false);
-    for name in local_tables.names().filter(is_changed) {
-        state::run(connection, &format!("DROP TABLE {}", quote(name)))?;
+    for name in shared.filter(is_changed) {
+        state::run(connection, &format!("DROP TABLE IF EXISTS {}", quote(name)))?;
         has_any = true;
     }
     for name in original.local_tables.names().filter(is_changed) {
         let select = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
         let create: String = from.query_one(select, [name], |row| row.get(0))?;
+        state::run(connection, &format!("DROP TABLE IF EXISTS {}", quote(name)))?;
         connection.execute(&create, [])?;
         LocalTable::load(from, name)?.copy_all(from, connection)?;
         has_any = true;

@@ -31,6 +31,11 @@ impl Rows {
         self.catalog.installed_schema()
     }
 
+    /// Differs after each migration.
+    pub fn history_hash(&self) -> [u8; 32] {
+        self.catalog.history_hash()
+    }
+
     /// Creates the store's first schema, inside a transaction. Any earlier one goes, with all its
     /// rows.
     pub fn install(&mut self, ddl: &str) -> Result<()> {

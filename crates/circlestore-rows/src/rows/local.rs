@@ -145,6 +145,38 @@ impl Rows {
         Ok(())
     }
 
+    /// The same for local tables alone, where both databases stay in use. `shared` are those that `other` had at the last call.
+    pub fn repeat_local_edits_of(&mut self, other: &Self, shared: &[String]) -> Result<()> {
+        let (other, before) = (other.as_original(), self.sqlite_schema_version()?);
+        let names = shared.iter().map(String::as_str);
+        let repeat = |it: &mut Self| edits::repeat_local_edits_of(&it.connection, names, other);
+        if self.without_checks(repeat)? {
+            // This database may have a staging copy, whose switch must now copy those tables whole.
+            for name in shared {
+                (self.local_edits).stop_noting_edits_of(&self.connection, name)?;
+            }
+        }
+        if self.sqlite_schema_version()? != before {
+            self.schema_version = None;
+            self.load_catalog()?;
+        }
+        Ok(())
+    }
+
+    /// Forgets which rows have been noted so far, and goes on noting.
+    pub fn forget_noted_edits(&mut self) -> Result<()> {
+        if edits::forget_noted_edits(&self.connection, &self.local_tables, &self.local_edits)? {
+            self.schema_version = None;
+            self.load_catalog()?;
+        }
+        Ok(())
+    }
+
+    /// The names of the local tables.
+    pub fn local_table_names(&self) -> Vec<String> {
+        self.local_tables.names().map(String::from).collect()
+    }
+
     /// Checks that a table here has the rows that it has in `original`, as far as the switch will
     /// not copy them again. Any table passes whose edits are not being noted.
     pub fn check_unedited_rows(&self, original: &Self, name: &str) -> Result<()> {

@@ -82,6 +82,7 @@ use install::StepKind;
 pub(crate) use install::sorting;
 pub use key_history::TrueSummary;
 pub use mark::SchemaMark;
+pub use migrate::app_versions::SchemaVersions;
 pub use proofreading::has_a_runaway_comment;
 
 pub use model::*;

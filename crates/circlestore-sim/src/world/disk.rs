@@ -473,6 +473,13 @@ impl DatabaseFiles for Disk {
         may_open.then(|| self.connect_to(number)).transpose()
     }
 
+    fn open_old_copy(&self, number: u64) -> circlestore::Result<Option<Connection>> {
+        match self.encrypted()? {
+            Some(files) => files.open_old_copy(number),
+            None => self.open(number),
+        }
+    }
+
     fn start_copy(
         &self,
         original: &Connection,

@@ -21,7 +21,7 @@ use crate::{
     storage::{
         Database, Durability, LockedDatabase, Settings, SharedDatabase, Sql, Storage, busy,
         names::{self, UsedName},
-        rebase, staging, traces,
+        old_copy, rebase, staging, traces,
     },
 };
 
@@ -203,6 +203,7 @@ impl Device {
     pub(crate) fn lock_for_commit(&self) -> Result<LockedDatabase> {
         self.0.waiting_commits.during(|| {
             let mut locked = self.lock();
+            old_copy::following::catch_up(&mut locked)?;
             locked.begin_write(Durability::Durable).map(|()| locked)
         })
     }
@@ -220,7 +221,12 @@ impl Device {
     /// As [`traces::wipe_traces`]. A failure, as of a full disk, must not stop syncing, so the app only
     /// hears of it.
     pub(crate) fn wipe_traces_within(&self, most_rows: &traces::RowLimit) -> traces::Wiped {
+        let in_old_copy = old_copy::following::wipe_traces(self.database());
         let outcome = traces::wipe_traces(self.database(), most_rows, || self.wait_for_log());
+        let outcome = in_old_copy.and_then(|is_done| match outcome? {
+            traces::Wiped::All if !is_done => Ok(traces::Wiped::NotYet),
+            wiped => Ok(wiped),
+        });
         outcome.unwrap_or_else(|error| {
             if !busy::was_given_up(&error) {
                 self.announce(self.lock(), [Event::Trouble(error.into())]);

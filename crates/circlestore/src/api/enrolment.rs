@@ -4,7 +4,10 @@
 use std::{path::Path, sync::Arc};
 
 use circlestore_protocol::{Code, CodeKind, DeviceId, ExpectedCircles, Identity, limits};
-use circlestore_rows::{Entropy, schema::Schema};
+use circlestore_rows::{
+    Entropy,
+    schema::{Schema, SchemaVersions},
+};
 use serde::Deserialize;
 
 use super::transaction;
@@ -143,7 +146,11 @@ impl Device {
         }
         Schema::check_new(&new.schema)?;
         let file = Schema::flatten(&new.schema);
-        let (schema, _) = Schema::split(&file);
+        let (mut schema, _) = Schema::split(&file);
+        // The definitions are without pragmas, and this is the one that every device needs.
+        if let Some(version) = SchemaVersions::default().after(&new.schema).current {
+            schema += &format!("\n;PRAGMA user_version = {version};");
+        }
         if schema.len() > limits::WRITE_BYTES {
             return Err(Error::WriteTooLarge(schema.len()));
         }

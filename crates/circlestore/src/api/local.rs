@@ -1,6 +1,6 @@
 //! What stays on this device: local tables, and search indexes over synced rows.
 
-use crate::{Device, Error, Result};
+use crate::{Device, Error, Result, storage::old_copy::statements};
 
 /// How many commits one search may spend on an index that lacks rows. Each takes a few seconds at most.
 const COMMITS_A_SEARCH: usize = 20;
@@ -33,14 +33,21 @@ impl Device {
     /// # Ok::<(), circlestore::Error>(())
     /// ```
     pub fn declare_local(&self, ddl: &str) -> Result<()> {
-        self.write(|database| Ok(database.rows_mut().declare_local(ddl)?))
+        self.write(|database| {
+            statements::begin_write(database, true)?;
+            Ok(database.rows_in_write().declare_local(ddl)?)
+        })
     }
 
     /// Goes on filling the search indexes that `sql` reads. Others get the database between its commits.
     pub(crate) fn complete_indexes_for(&self, sql: &str) -> Result<()> {
         for _ in 0..COMMITS_A_SEARCH {
             let mut locked = self.lock_for_commit()?;
-            if !locked.finish_request(|database| Ok(database.rows().index_more_for(sql)?))? {
+            let has_indexed = locked.finish_request(|database| {
+                statements::begin_write(database, true)?;
+                Ok(database.rows_in_write().index_more_for(sql)?)
+            })?;
+            if !has_indexed {
                 break;
             }
         }

@@ -2,6 +2,7 @@
 //! queries.
 
 mod administration;
+mod app_schema;
 pub(crate) mod confirming;
 pub(crate) mod destruction;
 pub(crate) mod device;

@@ -4,12 +4,16 @@
 use std::ops::Deref;
 
 use circlestore_protocol::{Hash, WriteId, codec::digest};
-use circlestore_rows::{AppCounters, ResultSet, RowsRead, Value};
+use circlestore_rows::{AppCounters, ResultSet, RowsRead, Value, schema::SchemaVersions};
 
 use super::{receipt, rehearsal, transaction};
 use crate::{
     Device, Error, Result, Ticket,
-    storage::{Database, Durability, LockedDatabase, Sql, suspension},
+    storage::{
+        Database, Durability, LockedDatabase, Sql,
+        old_copy::{statements, versions},
+        suspension,
+    },
 };
 
 /// A write in the making. It locks the device, for syncing too, until it is committed or dropped,
@@ -53,7 +57,7 @@ impl Device {
         start(&mut database.0)?;
         Ok(OpenTransaction {
             device: self.clone(),
-            changes_before: database.connection().total_changes(),
+            changes_before: database.in_write().connection().total_changes(),
             database,
             reads: None,
             is_rehearsal: false,
@@ -66,6 +70,11 @@ impl Device {
     pub fn begin_deferred(&self) -> Result<OpenTransaction> {
         let mut database = Locked(self.lock());
         database.0.begin_read()?;
+        // Only the write lock keeps an old copy still.
+        if database.may_be_too_new_for_the_app() && versions::outdated(&database)?.is_some() {
+            drop(database);
+            return self.begin();
+        }
         Ok(OpenTransaction {
             device: self.clone(),
             changes_before: 0,
@@ -86,6 +95,9 @@ impl Device {
 impl OpenTransaction {
     /// Runs one or more statements, and returns the rows of the last that has any columns.
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
+        if SchemaVersions::are_asked_for_by(sql) {
+            return statements::user_version(&mut self.database.0);
+        }
         let rows = self.database.rows();
         if let Some(reads) = self.reads.as_mut().filter(|_| rows.is_read_only(sql)) {
             suspension::check_query(&self.database.0, sql)?;
@@ -98,7 +110,7 @@ impl OpenTransaction {
             return Ok(result);
         }
         self.take_write_lock()?;
-        Ok(self.database.0.rows_mut().execute(sql, parameters)?)
+        transaction::execute_in_write(&mut self.database.0, sql, parameters)
     }
 
     /// SQLite would refuse after any other commit, and syncing makes many. So the reads are run again,
@@ -115,18 +127,20 @@ impl OpenTransaction {
         let is_same_snapshot = snapshot.is_some() && snapshot == database.seen_version();
         let outcome = transaction::start_write(database).and_then(|()| {
             reads.iter().try_for_each(|read| {
-                let again = database.rows_mut().execute(&read.sql, &read.parameters)?;
+                let again = database
+                    .rows_in_write()
+                    .execute(&read.sql, &read.parameters)?;
                 let holds = is_same_snapshot || hash_of(&again) == read.result;
                 holds.then_some(()).ok_or(Error::ReadIsStale)
             })
         });
-        self.changes_before = database.connection().total_changes();
+        self.changes_before = database.in_write().connection().total_changes();
         outcome.inspect_err(|_| database.abandon_unfinished())
     }
 
     /// False once a failure has ended it, as `OR ROLLBACK` does.
     pub fn is_open(&self) -> bool {
-        self.database.rows().in_transaction()
+        self.database.in_write().rows().in_transaction()
     }
 
     /// As [`Device::schema_head`].
@@ -157,13 +171,13 @@ impl OpenTransaction {
     /// As [`Device::replace_counters`].
     #[doc(hidden)]
     pub fn replace_counters(&self, counters: AppCounters) -> AppCounters {
-        self.database.rows().replace_counters(counters)
+        self.database.in_write().rows().replace_counters(counters)
     }
 
     /// As [`crate::Transaction::strict`].
     pub fn strict(&mut self) -> Result<()> {
         self.take_write_lock()?;
-        Ok(self.database.0.rows_mut().make_strict()?)
+        Ok(self.database.0.rows_in_write().make_strict()?)
     }
 
     /// Makes it durable on this device, with a receipt for the ticket if there is one. Returns its
@@ -184,7 +198,7 @@ impl OpenTransaction {
         }
         let (id, write) = database.0.finish_request(|database| {
             // One that has only read can be run again, and needs no receipt.
-            let has_written = database.connection().total_changes() != changes_before;
+            let has_written = database.in_write().connection().total_changes() != changes_before;
             device.leave_former_id(database)?;
             let id = device.next_id(database);
             let write = transaction::queue_write(database, device.id(), id)?;

@@ -42,6 +42,7 @@ impl Device {
         let ddl = Schema::prepare_migration(ddl, self.0.entropy.unix_ms()) + "\n-- rehearsed";
         self.begin_rehearsal(|database| {
             membership::require_admin(database)?;
+            crate::storage::old_copy::versions::require_current_app(database)?;
             let position = database.rows_position()?.next();
             database.rows_mut().preview_migration(&[], &ddl, position)?;
             database.rows_mut().migrate(position, &ddl)??;

@@ -148,6 +148,8 @@ impl Device {
         from: Audience,
         to: Audience,
     ) -> Result<WriteId> {
+        // The old copy would go on showing the row where it was.
+        self.require_current_app()?;
         self.commit_draft(|rows| rows.draft_move(table, key, from, to))
     }
 

@@ -6,7 +6,9 @@ use circlestore_protocol::{Audience, Epoch, Hash, Position, WriteId};
 
 use crate::{
     AudienceState, Device, ItemState, OutboxItem, Result,
-    storage::{Database, SYNCED_AT, Sql, outbox, questioned, rebase, suspension},
+    storage::{
+        Database, SYNCED_AT, Sql, old_copy::versions, outbox, questioned, rebase, suspension,
+    },
 };
 
 /// One audience on one device.
@@ -19,7 +21,7 @@ pub struct AudienceStatus {
     /// Of its confirmed rows and conflicts: the same on every reader at the same position.
     pub digest: Hash,
     /// `BadKey`, if it is waiting for a key. For the store, `Unconfirmed` if its rows are old because this device has
-    /// yet to be [confirmed](Device::confirm_user).
+    /// yet to be [confirmed](Device::confirm_user), and `UpdateNeeded` if they are because of [the app's schema](Device::set_app_schema).
     pub error: Option<String>,
 }
 
@@ -66,6 +68,7 @@ impl Device {
                 state,
                 (database.withheld()?.map(|_| "Unconfirmed"))
                     .or(progress.missing.map(|_| "BadKey"))
+                    .or(versions::outdated(database)?.map(|it| it.name()))
                     .map(str::to_owned),
             );
             let store = (!progress.revoked).then_some(store);

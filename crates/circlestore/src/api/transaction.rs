@@ -3,29 +3,35 @@
 use circlestore_protocol::{
     Anchor, Audience, CircleId, DeviceId, Hash, MigrationTerms, WriteId, limits,
 };
-use circlestore_rows::{Draft, Loss, LossDetail, ResultSet, Rows, RowsRead, Value, schema::Schema};
+use circlestore_rows::{
+    Draft, Loss, LossDetail, ResultSet, RowsRead, Value,
+    schema::{Schema, SchemaVersions},
+};
 
 use super::membership;
 use crate::{
     Allow, AudienceState, Device, Error, Result, SchemaHead,
-    storage::{Database, QueuedMigration, Task, file_store, outbox, rebase, suspension},
+    storage::{
+        Database, QueuedMigration, Task, file_store, old_copy::statements, outbox, rebase,
+        suspension,
+    },
 };
 
 /// An open transaction. It sees its own changes and their delete actions. References are checked
 /// when it commits.
-pub struct Transaction<'a>(&'a mut Rows);
+pub struct Transaction<'a>(&'a mut Database);
 
 impl Transaction<'_> {
     /// Runs one or more statements, and returns the rows of the last that has any columns.
     pub fn execute(&mut self, sql: &str, parameters: &[Value]) -> Result<ResultSet> {
-        Ok(self.0.execute(sql, parameters)?)
+        execute_in_write(self.0, sql, parameters)
     }
 
     /// Makes this write strict: it loses as `ChangedSinceRead` unless every row that it updates or
     /// deletes is, at its place in the log, just as this device has it now. It may be called at any
     /// time before the commit.
     pub fn strict(&mut self) -> Result<()> {
-        Ok(self.0.make_strict()?)
+        Ok(self.0.rows_in_write().make_strict()?)
     }
 }
 
@@ -98,7 +104,7 @@ impl Device {
     /// Runs one or more statements as one transaction.
     pub fn execute(&self, sql: &str, parameters: &[Value]) -> Result<Committed<ResultSet>> {
         let locked = || self.0.waiting_commits.during(|| self.lock());
-        if locked().rows().is_read_only(sql) {
+        if is_read_only(&mut locked(), sql) {
             return Ok(Committed {
                 value: self.query(sql, parameters)?,
                 write: None,
@@ -166,6 +172,7 @@ impl Device {
         let salt = self.random().bytes();
         self.enqueue(|database, id| {
             membership::require_admin(database)?;
+            crate::storage::old_copy::versions::require_current_app(database)?;
             database.rows().schema().ok_or(Error::NotJoined)?;
             let follows = expected_head(database)?;
             if written_for.is_some_and(|it| it != follows) {
@@ -225,6 +232,27 @@ fn expected_head(database: &Database) -> Result<Hash> {
     Ok(queued.or(applied.last().copied()).unwrap_or_default())
 }
 
+fn is_read_only(database: &mut Database, sql: &str) -> bool {
+    let is_read_only = |rows: &mut circlestore_rows::Rows| Ok(rows.is_read_only(sql));
+    SchemaVersions::are_asked_for_by(sql)
+        || match database.may_be_too_new_for_the_app() {
+            true => (database.read(|it| statements::read(it, sql, is_read_only))).unwrap_or(false),
+            false => database.rows().is_read_only(sql),
+        }
+}
+
+/// Runs the app's statements, as part of the write that [`start_write`] has begun.
+pub(super) fn execute_in_write(
+    database: &mut Database,
+    sql: &str,
+    parameters: &[Value],
+) -> Result<ResultSet> {
+    match SchemaVersions::are_asked_for_by(sql) {
+        true => statements::user_version(database),
+        false => Ok(database.rows_in_write().execute(sql, parameters)?),
+    }
+}
+
 pub(crate) fn commit_write<T>(
     database: &mut Database,
     device: DeviceId,
@@ -232,7 +260,7 @@ pub(crate) fn commit_write<T>(
     work: impl FnOnce(&mut Transaction<'_>) -> Result<T>,
 ) -> Result<Committed<T>> {
     start_write(database)?;
-    let value = work(&mut Transaction(database.rows_mut()))?;
+    let value = work(&mut Transaction(database))?;
     Ok(Committed {
         value,
         write: queue_write(database, device, id)?,
@@ -246,9 +274,11 @@ pub(crate) fn start_write(database: &mut Database) -> Result<()> {
     }
     database.rows().schema().ok_or(Error::NotJoined)?;
     let (user, (_, device_number)) = (database.progress().user, database.progress().device_number);
-    database.rows_mut().set_user(user);
-    database.rows_mut().set_device_number(device_number);
-    Ok(database.rows_mut().start_capture()?)
+    statements::begin_write(database, false)?;
+    let rows = database.rows_in_write();
+    rows.set_user(user);
+    rows.set_device_number(device_number);
+    Ok(rows.start_capture()?)
 }
 
 /// Puts what the app's statements have changed in the outbox, if they have changed anything.
@@ -259,17 +289,23 @@ pub(crate) fn queue_write(
 ) -> Result<Option<WriteId>> {
     // In a circle that is out of view every parent is missing, and that is not what the app
     // needs to hear.
-    let circles = database.rows().captured_circles();
-    let draft = match database.rows_mut().finish_capture() {
+    let circles = database.rows_in_write().captured_circles();
+    let draft = match database.rows_in_write().finish_capture() {
         Err(error @ circlestore_rows::Error::Rule(_)) => {
-            return check_circles(database, circles).and(Err(error.into()));
+            let checked = check_circles(database.in_write(), circles);
+            return (checked.map_err(|it| it.for_old_copy(database))).and(Err(error.into()));
         }
         draft => draft?,
     };
     if draft.parts.is_empty() {
         return Ok(None);
     }
-    queue_draft(database, device, id, draft).map(|()| Some(id))
+    match database.is_writing_in_old_copy() {
+        true => statements::push_write(database, (device, id), draft, check_audiences)
+            .map_err(|it| it.for_old_copy(database))?,
+        false => queue_draft(database, device, id, draft)?,
+    }
+    Ok(Some(id))
 }
 
 pub(crate) fn queue_draft(

@@ -75,7 +75,7 @@ impl Device {
             opened = open(options)?;
         }
         let (device, folder) = opened;
-        Ok(device.at_home(folder))
+        device.at_home(folder)
     }
 
     /// Creates a store on the relays, with a device in this folder as its first admin.
@@ -97,7 +97,7 @@ impl Device {
         let device = folder.make_device(|syncer| {
             Self::create_beside(syncer, folder.files(), Arc::new(SystemEntropy), new)
         })?;
-        Ok(device.at_home(folder))
+        device.at_home(folder)
     }
 
     /// The offline half of [`Self::join`], for an app that wants to show the first sync's progress.
@@ -108,7 +108,7 @@ impl Device {
         let device = folder.make_device(|syncer| {
             Self::join_beside(syncer, folder.files(), Arc::new(SystemEntropy), code)
         })?;
-        Ok(device.at_home(folder))
+        device.at_home(folder)
     }
 
     /// Sends and receives until nothing is pending or undecided and every audience is current.
@@ -131,7 +131,7 @@ impl Device {
         let readers = Readers::before_a_sync(self);
         let Some(lock) = interrupt.ending_waits(limit.deadline, lock)? else {
             readers.outwait(limit, interrupt, || ());
-            return Ok(());
+            return self.require_current_app();
         };
         let outcome = blocking::on_another_thread(|| {
             let outcome = driver::run(self, folder, Goal::Once(limit, interrupt.clone()));
@@ -140,7 +140,7 @@ impl Device {
         });
         drop(lock);
         self.let_go_if_dormant();
-        outcome
+        outcome.and_then(|()| self.require_current_app())
     }
 
     /// Keeps syncing in the background, through any failure, until the result is dropped or the
@@ -320,11 +320,13 @@ impl Device {
         }
     }
 
-    pub(super) fn at_home(self, folder: Folder) -> Self {
+    pub(super) fn at_home(self, folder: Folder) -> Result<Self> {
+        let schema = folder.options.schema;
         self.lock().set_commit_news(folder.commits.clone());
         self.lock().set_dormancy(folder.tenancy.clone());
         self.0.host.get_or_init(|| Box::new(folder));
-        self
+        schema.map_or(Ok(()), |it| self.set_app_schema(it))?;
+        Ok(self)
     }
 
     pub(super) fn folder_if_any(&self) -> Option<&Folder> {

@@ -189,7 +189,7 @@ pub(super) fn prepare_import(
     if let Ok(earlier) = Device::open_in(folder.files(), Arc::new(SystemEntropy))
         && earlier.lock().read(|it| has_only_begun(it, request))?
     {
-        return Ok(earlier.at_home(folder));
+        return earlier.at_home(folder);
     }
     let device = folder.make_device(|syncer| {
         let entropy = Arc::new(SystemEntropy);
@@ -198,7 +198,7 @@ pub(super) fn prepare_import(
             fill(it.database, source, report)
         })
     })?;
-    Ok(device.at_home(folder))
+    device.at_home(folder)
 }
 
 /// Does the work of [`Device::import_in`].

@@ -223,7 +223,7 @@ pub(super) fn is_own_name(name: &str) -> bool {
         PAGE_FILE if suffix.starts_with("lost-") => true,
         PAGE_FILE | ENCRYPTED => matches!(
             suffix,
-            "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "append.lock"
+            "" | "next" | "merge.lock" | "even.lock" | "odd.lock" | "second.lock" | "append.lock"
         ),
         _ => {
             ([DECRYPTED, CHECKSUMMED, CHANGING_KEY].contains(&file)

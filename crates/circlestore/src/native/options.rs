@@ -27,6 +27,8 @@ pub struct Options {
     pub sole_process: bool,
     /// The kind of code that joining accepts: by default, only an invite.
     pub expect: crate::ExpectedCode,
+    /// [The schema that the app was written for](crate::Device::set_app_schema).
+    pub schema: Option<u32>,
 }
 
 /// The operating system's randomness and clock.

@@ -33,7 +33,9 @@ const TRIES_TO_FINISH: usize = 3;
 /// A load that had a staging copy makes a new one.
 pub(super) fn keep_only_database_in_use(files: &Files) -> Result<u64> {
     let files = files.shared();
-    let (number, _) = open_database(&*files)?;
+    let (number, connection) = open_database(&*files)?;
+    crate::storage::old_copy::forget(&connection)?;
+    drop(connection);
     for other in files.numbers()?.into_iter().filter(|it| *it != number) {
         files.remove(other)?;
     }

@@ -8,7 +8,7 @@
 
 use rusqlite::ffi;
 
-use super::{Database, Durability, FORMAT, Sql, busy};
+use super::{Database, Durability, FORMAT, OldApp, Sql, busy, old_copy};
 use crate::{Error, Result};
 
 impl Database {
@@ -16,9 +16,17 @@ impl Database {
     /// that change never takes effect, unless the error is [`Error::CommitInDoubt`].
     pub fn finish_request<T>(&mut self, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let mut has_begun_to_commit = false;
-        let outcome =
-            self.finish(|database| work(database).inspect(|_| has_begun_to_commit = true));
+        let mut is_in_old_copy = false;
+        let outcome = self.finish(|database| {
+            let value = work(database)?;
+            let committed = old_copy::statements::commit_in_copy(database);
+            is_in_old_copy = OldApp::end_write(database);
+            has_begun_to_commit = committed.is_ok();
+            committed.map(|()| value)
+        });
         match outcome {
+            // It reaches the outbox with the next use of the device that finds room.
+            Err(error) if is_in_old_copy => Err(Error::CommitInDoubt(error.into())),
             Err(error) if has_begun_to_commit && code_of(&error).is_some() => {
                 let is_gone = !self.is_append_only() && self.overwrite_failed_commit();
                 if is_gone || !self.may_have_stored_all(&error) {

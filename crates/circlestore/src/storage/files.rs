@@ -19,6 +19,12 @@ pub trait DatabaseFiles: Send + Sync {
     /// Connects to a database, unless it does not exist. Number 0 is created if none does.
     fn open(&self, number: u64) -> Result<Option<Connection>>;
 
+    /// The same for a replaced database that is kept for an outdated app. It is written while the one in use has its write
+    /// lock, so the two must not share a lock.
+    fn open_old_copy(&self, number: u64) -> Result<Option<Connection>> {
+        self.open(number)
+    }
+
     /// Starts to make `number + 1`, which does not exist, as a copy of `number`.
     ///
     /// `original` is connected to `number` and is in no transaction. Commits go on while the copy

@@ -49,6 +49,7 @@ impl Database {
     }
 
     pub(super) fn close(&mut self) -> Result<()> {
+        self.old_app.close();
         if self.access != Access::Closed {
             self.exchange_rows(&mut Rows::open(
                 Connection::open_in_memory()?,

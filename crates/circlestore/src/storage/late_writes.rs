@@ -29,6 +29,7 @@ pub(crate) fn prepare_for_migration(
 pub(crate) fn note_rows_met_by(database: &mut Database, position: Position) {
     database.outbox.note_change();
     database.overlay.met_by = Some(position);
+    database.old_app.met_by = Some(position);
 }
 
 /// Reads a write that is off, and converts it if it is late. Its content stays what its author wrote.

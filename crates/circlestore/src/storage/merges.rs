@@ -11,7 +11,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    AppendOnlyFiles, Database, DatabaseFiles, Durability, FileMerge, SharedDatabase, Sql, traces,
+    AppendOnlyFiles, Database, DatabaseFiles, Durability, FileMerge, SharedDatabase, Sql, old_copy,
+    traces,
 };
 use crate::{Error, Result};
 
@@ -80,7 +81,7 @@ pub(crate) fn merge_reason(shared: &SharedDatabase) -> Result<Option<MergeReason
         ))
     };
     let (record, is_owed) = shared.lock().read(read)?;
-    let is_for_purge = is_owed && files.numbers()?.len() == 1;
+    let is_for_purge = is_owed && has_no_unwanted_database(shared, &*files)?;
     Ok(if wait_until(record.paused_until_ms, now_ms) > 0 {
         None
     } else if is_for_purge {
@@ -168,15 +169,26 @@ pub(super) fn merge_if_revoked(shared: &SharedDatabase) -> Result<()> {
     Ok(())
 }
 
+/// Whether a merge would carry nothing over that a purge has yet to reach.
+fn has_no_unwanted_database(shared: &SharedDatabase, files: &dyn DatabaseFiles) -> Result<bool> {
+    let old = shared.lock().read(old_copy::following::number_if_wiped)?;
+    Ok(files
+        .numbers()?
+        .iter()
+        .filter(|it| Some(**it) != old)
+        .count()
+        == 1)
+}
+
 fn start_merge(shared: &SharedDatabase, files: &dyn DatabaseFiles) -> Result<Box<dyn FileMerge>> {
-    let label = match files.numbers()?.len() {
-        1 => {
+    let label = match has_no_unwanted_database(shared, files)? {
+        true => {
             shared
                 .lock()
                 .read(|it| merge_record(it.connection()))?
                 .scrubs
         }
-        _ => COVERS_NO_PURGE,
+        false => COVERS_NO_PURGE,
     };
     append_only(files).resume_or_start_merge(label)
 }

@@ -36,6 +36,7 @@ pub(crate) mod merges;
 pub(crate) mod missing_authors;
 pub(crate) mod names;
 mod new_code;
+pub(crate) mod old_copy;
 pub(crate) mod outbox;
 mod overlay;
 pub(crate) mod overtaken;
@@ -68,7 +69,7 @@ use circlestore_rows::{Entropy, ResultSet, Rows};
 use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
-use self::{full_disk::Access, identity::IdentityHistory, overlay::Overlay};
+use self::{full_disk::Access, identity::IdentityHistory, old_copy::OldApp, overlay::Overlay};
 use crate::{Error, Result};
 
 #[cfg(feature = "encryption")]
@@ -235,6 +236,7 @@ pub(crate) struct Database {
     is_loading: bool,
     /// A switch to a staging copy has failed, and its mark may still be in the write-ahead log.
     is_switch_in_doubt: bool,
+    old_app: OldApp,
 }
 
 impl Database {
@@ -299,6 +301,7 @@ impl Database {
                 write_start: commit_count::WriteStart::default(),
                 is_loading: false,
                 is_switch_in_doubt: false,
+                old_app: OldApp::default(),
             }),
             older if older < FORMAT => Err(Error::OlderFormat(older)),
             newer => Err(Error::NewerFormat(newer)),
@@ -339,6 +342,7 @@ impl Database {
     /// Starts a transaction in the file that is in use, and takes in what other processes have done.
     fn begin(&mut self, start: impl Fn(&mut Self) -> Result<()>) -> Result<()> {
         self.abandon_unfinished();
+        OldApp::end_write(self);
         self.begin_use()?;
         loop {
             let state = match start(self) {
@@ -443,7 +447,7 @@ impl Database {
     ///
     /// Looking first whether another process has changed those would double the cost of a short query.
     /// So it looks afterwards, if the query saw a commit that is new to it, and then runs it again.
-    pub fn query(
+    fn query_in_use(
         &mut self,
         sql: &str,
         query: impl Fn(&mut Rows) -> circlestore_rows::Result<ResultSet>,
@@ -520,6 +524,7 @@ impl Database {
     }
 
     fn abandon(&mut self) {
+        OldApp::end_write(self);
         // SQLite has already rolled back if this fails, and the error that led here is the one to
         // report.
         let _ = self.rows.rollback();
@@ -541,7 +546,7 @@ impl Database {
             .pop();
         if version != self.version {
             self.version = None;
-            if in_use::is_replaced(self.rows.connection())? {
+            if !self.old_app.is_old_copy && in_use::is_replaced(self.rows.connection())? {
                 return Ok(FileState::Replaced);
             }
             // A newer library in another process may have converted the folder.
@@ -550,7 +555,7 @@ impl Database {
                 _ => {}
             }
             let store = self.settings()?.map(|settings| settings.store);
-            if self.store.is_some() && self.store != store {
+            if self.store.is_some() && self.store != store && !self.old_app.is_old_copy {
                 return Err(Error::DeviceReplaced);
             }
             self.store = store;
@@ -562,6 +567,7 @@ impl Database {
             let is_outdated = self.shows_older_rows()?;
             self.rows.set_outdated(is_outdated);
             outbox::load_outbox(self)?;
+            OldApp::refresh(self)?;
             self.version = version;
         }
         Ok(FileState::InUse)

@@ -412,12 +412,60 @@ pub(super) fn push_applied(
         draft: draft.encode(),
     };
     let task = Task::Write(QueuedWrite::of(draft));
-    super::file_store::mentions::note_write(database, seq, &task, draft)?;
+    if !database.old_app.is_old_copy {
+        super::file_store::mentions::note_write(database, seq, &task, draft)?;
+    }
     push_item(database, id, task, Showing::of(applied), columns, content)?;
     if let Some(dependencies) = &mut database.outbox.dependencies {
         dependencies.note(id, &draft.inserted);
     }
     Ok(())
+}
+
+/// Queues a write that has done what is `shown` in the old copy, and is off here. [`put_writes_back`] must follow in the same
+/// transaction, and converts it.
+pub(super) fn push_late(
+    database: &mut Database,
+    id: WriteId,
+    draft: &Draft,
+    shown: &Undo,
+    content: String,
+) -> Result<()> {
+    let seq = database.outbox.next_seq();
+    let columns = WriteColumns {
+        inserted: encode(&draft.inserted),
+        footprint: encode(&Vec::<Access>::new()),
+        undo: stored_undo::store(database.connection(), seq, shown)?,
+        draft: draft.encode(),
+    };
+    let task = Task::Write(QueuedWrite::of(draft));
+    super::file_store::mentions::note_write(database, seq, &task, draft)?;
+    push_item(database, id, task, Showing::default(), columns, content)?;
+    database.overlay.note_off(seq);
+    Ok(())
+}
+
+/// Takes a write out of an old copy's queue. Its rows stay if it has applied, so it must then be on. [`put_writes_back`] must follow in the same
+/// transaction.
+pub(super) fn end_in_old_copy(copy: &mut Database, id: WriteId, state: ItemState) -> Result<()> {
+    let Some(seq) = copy.outbox.item(id).map(|it| it.seq) else {
+        return Ok(());
+    };
+    match state {
+        ItemState::Applied => copy.overlay.note_confirmed(seq),
+        _ => rebase::take_write_off(copy, id)?,
+    }
+    copy.outbox.remove(id);
+    copy.run("DELETE FROM circlestore__queue WHERE seq = ?", [seq])?;
+    stored_undo::forget(copy.connection(), seq)?;
+    copy.put(LAST_SEQ, &copy.outbox.last_seq)?;
+    let (connection, outbox) = (copy.rows.connection(), &mut copy.outbox);
+    (outbox.unapplied).note(connection, id, state, outbox.last_seq)?;
+    (outbox.unapplied).prune(connection, outbox.items.front().map(|it| it.seq))?;
+    match state {
+        ItemState::Applied => Ok(()),
+        _ => rebase::take_dependents_off(copy, id),
+    }
 }
 
 fn push_item(

@@ -167,7 +167,7 @@ impl Overlay {
         Ok(())
     }
 
-    fn note_off(&mut self, seq: i64) {
+    pub fn note_off(&mut self, seq: i64) {
         if let Off::Some(off) = &mut self.off {
             off.insert(seq);
         }

@@ -19,7 +19,8 @@ use rusqlite::Connection;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    CACHE_KIB, Database, Durability, FileCopy, LockedDatabase, SharedDatabase, Sql, in_use, traces,
+    CACHE_KIB, Database, Durability, FileCopy, LockedDatabase, SharedDatabase, Sql, in_use,
+    old_copy, traces,
 };
 use crate::{AudienceState, Error, Result};
 
@@ -269,8 +270,11 @@ pub(crate) fn switch_to<T>(
         database.forget(FOLLOWING)?;
         in_use::note_no_copy(database.connection())?;
         traces::owe_only(database, record.scrub_again)?;
+        database.old_app.met_by = None;
+        let last_seq = database.outbox.last_seq();
         let value = work(database)?;
         database.rows.keep_rowids_of(&copy.rows)?;
+        old_copy::keep_if_needed(database, copy, last_seq)?;
         database.rows.set_staging_copy(false)?;
         Ok(value)
     });
@@ -306,14 +310,18 @@ fn edit_staging_record(
     connection.put(RECORD, &record)
 }
 
-/// The library's tables whose changes the switch carries over: all but those that only a load changes.
-fn carried_tables() -> Result<Vec<String>> {
+/// The tables that this crate creates.
+pub(super) fn own_tables() -> Result<Vec<String>> {
     let empty = Connection::open_in_memory()?;
     empty.execute_batch(include_str!("tables.sql"))?;
     let mut select = empty.prepare("SELECT name FROM sqlite_schema WHERE type = 'table'")?;
-    let mut names: Vec<String> = select
-        .query_map([], |row| row.get(0))?
-        .collect::<Result<_, _>>()?;
+    let names = select.query_map([], |row| row.get(0))?;
+    Ok(names.collect::<Result<_, _>>()?)
+}
+
+/// The library's tables whose changes the switch carries over: all but those that only a load changes.
+fn carried_tables() -> Result<Vec<String>> {
+    let mut names = own_tables()?;
     names.retain(|name| !DOWNLOADS.contains(&name.as_str()));
     names.extend(circlestore_rows::Rows::LASTING_TABLES.map(String::from));
     names.extend(circlestore_rows::Rows::FEED_TABLES.map(String::from));
@@ -401,7 +409,9 @@ pub(crate) fn remove_unused_files(shared: &SharedDatabase) -> Result<()> {
     })?;
     files.remove_leftovers()?;
     let kept = number..=number + u64::from(is_staging);
-    let mut unused = files.numbers()?.into_iter().filter(|it| !kept.contains(it));
+    let old = shared.lock().read(|it| old_copy::number(it))?;
+    let others = files.numbers()?.into_iter().filter(|it| Some(*it) != old);
+    let mut unused = others.filter(|it| !kept.contains(it));
     unused.try_for_each(|number| files.remove(number))?;
     if may_have_copy && !is_staging {
         let note = |database: &mut Database| in_use::note_no_copy(database.connection());

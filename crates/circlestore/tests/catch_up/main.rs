@@ -8,6 +8,7 @@ mod large_circles;
 mod large_loads;
 mod large_migrations;
 mod live;
+mod old_apps;
 mod pocket;
 mod progress;
 mod publishing;

@@ -10,6 +10,7 @@
 //! pass over a trigger, and `reseeding` what may count on a deleted row's key.
 
 pub(super) mod added_column;
+pub(super) mod app_versions;
 pub(crate) mod clock;
 mod column_order;
 mod continuity;

@@ -13,7 +13,10 @@ use parking_lot::Mutex;
 use super::turn::Turn;
 use crate::{
     Device, Error, Result,
-    storage::{Database, suspension},
+    storage::{
+        Database,
+        old_copy::{following, statements},
+    },
 };
 
 type RowsCallback = dyn Fn(Result<&ResultSet, &Error>) + Send + Sync;
@@ -74,8 +77,9 @@ impl Device {
         parameters: &[Value],
         callback: impl Fn(Result<&ResultSet, &Error>) + Send + Sync + 'static,
     ) -> Result<Watch> {
-        self.lock()
-            .read(|database| Ok(database.rows().check_query(sql, parameters)?))?;
+        self.lock().read(|database| {
+            statements::read(database, sql, |rows| Ok(rows.check_query(sql, parameters)?))
+        })?;
         let query = Arc::new(LiveQuery {
             sql: sql.to_owned(),
             parameters: parameters.to_vec(),
@@ -127,8 +131,10 @@ impl Device {
     fn run_stale_queries(&self) -> Vec<(Weak<LiveQuery>, Arc<Result<ResultSet>>)> {
         let (queries, mut news) = (self.0.watches.alive(), Vec::new());
         let mut database = self.lock();
+        let caught_up = following::catch_up(&mut database);
         let read = database.read(|database| {
-            let changed = database.rows().take_changed_tables();
+            caught_up?;
+            let changed = statements::take_changed_tables(database)?;
             for query in &queries {
                 news.extend(
                     query
@@ -162,7 +168,11 @@ impl Watches {
 
 impl LiveQuery {
     /// Runs it again if it has to, and returns its answer if that is news.
-    fn refresh(&self, database: &Database, changed: &TableSet) -> Option<Arc<Result<ResultSet>>> {
+    fn refresh(
+        &self,
+        database: &mut Database,
+        changed: &TableSet,
+    ) -> Option<Arc<Result<ResultSet>>> {
         let known = match &*self.latest.lock() {
             Some(run) if !run.reads.is_affected_by(changed) => return None,
             // The schema may have changed with everything else.
@@ -171,12 +181,11 @@ impl LiveQuery {
             }
             _ => None,
         };
-        let (rows, in_view) = (
-            database.rows(),
-            suspension::check_query(database, &self.sql),
-        );
-        let answer = Arc::new(in_view.and_then(|()| Ok(rows.query(&self.sql, &self.parameters)?)));
-        let reads = known.or_else(|| rows.tables_read_by(&self.sql).ok());
+        let mut reads = None;
+        let answer = Arc::new(statements::answer(database, &self.sql, |rows| {
+            reads = known.or_else(|| rows.tables_read_by(&self.sql).ok());
+            rows.query(&self.sql, &self.parameters)
+        }));
         let reads = reads.filter(|_| answer.is_ok()).unwrap_or(TableSet::All);
         self.keep(answer.clone(), reads).then_some(answer)
     }

@@ -15,7 +15,7 @@ use super::size::SizeRule;
 use crate::{
     Error, Event, Result,
     storage::{
-        Database, Durability, lost_changes,
+        Database, Durability, lost_changes, old_copy,
         staging::{self, damaged},
         traces,
     },
@@ -203,6 +203,9 @@ pub(super) fn is_in_the_store_load(
 fn needs_a_copy(database: &Database, size_rule: SizeRule, ddl: Option<&str>) -> Result<bool> {
     if size_rule.limit(database)? == u64::MAX {
         return Ok(false);
+    }
+    if old_copy::may_be_needed_for(database, ddl)? {
+        return Ok(true);
     }
     // A browser's queries share their thread with the migration, wherever it runs. And a consumer of the feed would miss
     // the writes that follow a switch.

@@ -7,7 +7,7 @@ use crate::{
     Event, Result,
     storage::{
         file_store::{self, checks, restores},
-        held_over, rebase, suspension, traces,
+        held_over, old_copy, rebase, suspension, traces,
     },
     sync::{
         audiences::{circles, transfers},
@@ -27,7 +27,13 @@ pub(super) fn finish(batch: &mut Batch<'_>, upkeep: &mut Upkeep) -> Result<Vec<E
         transfers::abandon_staging(batch)?;
     }
     let mut has_traces = batch.unsaved.has_unused_files;
+    let has_roster_changes = !batch.unsaved.rosters.is_empty()
+        || !batch.unsaved.purged.is_empty()
+        || !batch.unsaved.users.is_empty()
+        || !batch.unsaved.members.is_empty()
+        || (batch.events.iter()).any(|it| matches!(it, Event::Circle { .. }));
     directory::save_rosters(batch)?;
+    old_copy::note_syncing(batch.database, has_roster_changes)?;
     suspension::set(
         batch.database,
         batch.sync_state.is_suspended(batch.identity.id()),
@@ -73,6 +79,13 @@ pub(super) fn finish(batch: &mut Batch<'_>, upkeep: &mut Upkeep) -> Result<Vec<E
             .into_iter()
             .map(Event::Conflicts),
     );
+    if let Some(outdated) = old_copy::versions::outdated(batch.database)? {
+        // The app's rows do not move, so it must not take itself to be current.
+        (batch.events).retain(|it| !matches!(it, Event::Progress { .. }));
+        if batch.events.iter().any(|it| matches!(it, Event::Connected)) {
+            batch.events.push(Event::Trouble(outdated.into()));
+        }
+    }
     Ok(std::mem::take(&mut batch.events))
 }
 

@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     CheckpointRules, Device, Event, ItemState, Result,
-    storage::{Database, Durability, LockedDatabase, Sql, age_clock, staging},
+    storage::{Database, Durability, LockedDatabase, Sql, age_clock, old_copy, staging},
 };
 
 /// The most entries of its own that a device reads between two durable commits. Relays keep many more receipts.
@@ -94,6 +94,10 @@ impl Replica {
         self.ahead_of_disk = true;
         let (device, was_staged) = (self.device.clone(), self.sync_state.staged.is_some());
         let (mut locked, mut has_entries_to_sync) = (device.lock(), false);
+        // A write that a crash has left in the old copy is sent by this syncer, whatever the app does. The rest can wait.
+        if let Err(error) = old_copy::following::catch_up(&mut locked) {
+            tracing::warn!(%error, "the old copy has not caught up");
+        }
         let events = locked.write(durability, |database| {
             let (before, was_idle) = (
                 database.progress().last.number,
@@ -135,6 +139,11 @@ impl Replica {
         let events = switched.inspect_err(|_| self.session.end(EndReason::StagingCopyAbandoned))?;
         tracing::info!("the staging copy has been switched in");
         self.session.note_loaded();
+        // A browser can have only one connection to a file, and the app's live queries are about to open this one.
+        let is_kept = locked
+            .read(|it| old_copy::number(it))
+            .is_ok_and(|it| it.is_some());
+        let copy = Some(copy).filter(|_| !is_kept);
         let followed = self.follow_commit(locked, events, false);
         // The old file goes only now, with no lock held, since closing and deleting it take time.
         drop(copy);

@@ -280,6 +280,11 @@ impl Syncer {
         self.outlook().obstacle()
     }
 
+    /// As [`Device::require_current_app`]. A sync that has done all else ends with this.
+    pub fn require_current_app(&self) -> Result<()> {
+        self.replica.device.require_current_app()
+    }
+
     /// Where it stands.
     pub fn standing(&self) -> SyncStatus {
         self.outlook().standing()

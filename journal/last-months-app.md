@@ -1,0 +1,41 @@
+# Last month's app
+
+**Problem.** The schema comes from the log, and apps are updated when their users get round to it. In a simulated year, an app from before a migration failed 14 clock-outs.
+After a change from miles to metres it stored its 7 as 7 metres, which is a wrong answer that nobody is told of.
+
+An app now names the schema that it was written for. A migration that does more than add must then leave it a database in that schema, while its writes still reach the log.
+
+## Which database is the device
+
+A [staged migration](migrations-in-a-copy.md) has two databases for a moment. Holding that moment open for a month raises the question of which one syncs. Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| Stop before the migration | A relay takes no write from a device that has not read it, and the device would hear of no removal. |
+| Views under the old names, with triggers that convert | A migration has no inverse. A dropped column cannot be shown, nor metres as miles. |
+| The old database stays the device, and the staging copy follows the log | Sending, guards, checkpoints, loads and recovery all read rows and the outbox in one transaction. Each would need a second form that reads two databases. A later load would need a third file. |
+| **The switch happens as usual, and the replaced file is kept for the app's SQL** | Chosen. Syncing does not know of it, so every verdict is reached as on any device. |
+
+The kept file is the **old copy**. A write there has its draft, and the rows that it was shown on. That is all that a write has which was made offline before the migration, so it enters the outbox as one of those.
+
+## Two commits
+
+SQLite cannot commit two WAL files at once. With the outbox first, a crash would leave a write that is sent and that the app never sees. So the old copy commits first, under the other's write lock, and the next use of the device forwards what is left.
+An old app's commit therefore syncs the disk twice. Local tables are forwarded too, so the old copy can be deleted at any time, as at a revocation or a change of key.
+
+In a page file, databases share two write locks by the parity of their numbers. After one more load the old copy would have had the lock of the database in use, so it has its own.
+
+## What the old copy follows
+
+The outcomes of its writes, the directory, and purges. Each is a comparison with the database in use, which needs no queue and can be repeated after a crash. A query that reads only the outbox, the conflicts or the like runs in the database in use.
+
+## Decisions
+
+- **A handle that names no schema gets the newest, and leaves the old copy alone** until it writes. Otherwise a scheduled `sync`, or an operator's `status`, would strand the app.
+- **An app that is newer than the store is not refused.** An admin waits for updated apps before she migrates, so that is an ordinary state.
+- **With no old copy, an old app's SQL fails** as `UpdateNeeded`. That is so after a new install from a checkpoint, since no relay keeps the earlier rows.
+- **A purge runs in place in the old copy,** so a large one holds up an old app.
+
+## What went wrong
+
+When a write had applied, its dependents were taken off, as they are for one that has lost. Those that had applied too were then recorded as staying in rows that they had left. The directed tests decided one write at a time. The simulation found it in four of eight histories.
