@@ -32,6 +32,8 @@ The outcomes of its writes, the directory, and purges. Each is a comparison with
 ## Decisions
 
 - **A handle that names no schema gets the newest, and leaves the old copy alone** until it writes. Otherwise a scheduled `sync`, or an operator's `status`, would strand the app.
+- **A numbered store refuses a migration that does more than add and has no higher number.** Raising the number for it would let a forgotten line stop every app until the next release.
+  A driver's DDL states no number, so an ORM's migrations of such a store go through a file.
 - **An app that is newer than the store is not refused.** An admin waits for updated apps before she migrates, so that is an ordinary state.
 - **With no old copy, an old app's SQL fails** as `UpdateNeeded`. That is so after a new install from a checkpoint, since no relay keeps the earlier rows.
 - **A purge runs in place in the old copy,** so a large one holds up an old app.

@@ -191,6 +191,7 @@ impl Device {
             let migrated = database
                 .rows_mut()
                 .preview_migration(&earlier, ddl, position)?;
+            crate::storage::old_copy::versions::check_number(database, &earlier, written)?;
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
                 migrated.check_keeps_circles_rows(ddl)?;

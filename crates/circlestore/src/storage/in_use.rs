@@ -7,7 +7,7 @@
 
 use rusqlite::Connection;
 
-use super::{DatabaseFiles, Sql, database_name};
+use super::{DatabaseFiles, Sql, database_name, old_copy};
 use crate::{Error, Result};
 
 const REPLACED: &str = "replaced by the next file";
@@ -28,17 +28,33 @@ pub(super) fn open_from(files: &dyn DatabaseFiles, mut lowest: u64) -> Result<(u
         let found = numbers.iter().copied().find(|it| *it >= lowest);
         let number = found.unwrap_or(lowest);
         let highest = numbers.last().map_or(number, |it| number.max(*it));
-        match files.open(number)? {
-            Some(connection) => match is_in_use(files, &connection, number, highest) {
+        let or_past_old_copy = |error| past_damaged_old_copy(files, number, highest, error);
+        match files.open(number) {
+            Ok(Some(connection)) => match is_in_use(files, &connection, number, highest) {
                 Ok(true) => return Ok((number, connection)),
-                Err(error) if !is_removed(&error) => return Err(error),
+                Err(error) if !is_removed(&error) => return or_past_old_copy(error),
                 Ok(false) | Err(_) => {}
             },
-            None if found.is_some() => {}
-            None => return Err(circlestore_rows::Error::Damaged("list of files").into()),
+            Ok(None) if found.is_some() => {}
+            Ok(None) => return Err(circlestore_rows::Error::Damaged("list of files").into()),
+            Err(error) => return or_past_old_copy(error),
         }
         lowest = number + 1;
     }
+}
+
+/// A damaged file cannot say that it has been replaced, but the one in use can say that it is only its old copy.
+fn past_damaged_old_copy(
+    files: &dyn DatabaseFiles,
+    number: u64,
+    highest: u64,
+    error: Error,
+) -> Result<(u64, Connection)> {
+    let is_kept =
+        |later: &(u64, Connection)| old_copy::is_kept_by(&later.1, number).unwrap_or(false);
+    let may_be_one = error.name() == "DatabaseDamaged" && number < highest;
+    let later = may_be_one.then(|| open_from(files, number + 1).ok());
+    later.flatten().filter(is_kept).ok_or(error)
 }
 
 fn is_in_use(

@@ -167,6 +167,42 @@ fn an_old_app_on_a_device_that_has_migrated_already_is_refused_by_name() {
 }
 
 #[test]
+fn a_conversion_that_states_no_higher_number_is_refused() {
+    let agency = Agency::with_pragma("PRAGMA user_version = 3;");
+    let create = "CREATE TABLE trip (id TEXT PRIMARY KEY, length INTEGER)";
+    migrate(&agency, create);
+    let convert = |number| {
+        let ddl = format!("{number}; UPDATE trip SET length = length * 1609");
+        agency.ada.migrate(&ddl).map(drop).map_err(|it| it.name())
+    };
+    assert_eq!(convert(""), Err("UnsupportedSchema"));
+    assert_eq!(convert("PRAGMA user_version = 4"), Ok(()));
+    assert_eq!(convert("PRAGMA user_version = 4"), Err("UnsupportedSchema"));
+}
+
+#[test]
+fn damage_to_the_old_copy_costs_only_that_copy() {
+    let (agency, ben) = agency_and_app();
+    migrate(&agency, TO_METRES);
+    sync_outdated(&ben);
+    run(&ben, "UPDATE trip SET miles = 2", &[]);
+    drop(ben);
+    let old_copy = agency.path_of("Ben").join("circlestore.db");
+    let mut bytes = std::fs::read(&old_copy).unwrap();
+    bytes[8192..].fill(0);
+    std::fs::write(&old_copy, bytes).unwrap();
+    let _ = std::fs::remove_file(old_copy.with_extension("db-wal"));
+
+    sync_outdated(&open(&agency, 7));
+    assert_eq!(agency.databases("Ben").len(), 1);
+    sync(&agency.ada);
+    assert_eq!(
+        values(&agency.ada, "SELECT metres FROM trip"),
+        [3218.into()]
+    );
+}
+
+#[test]
 fn a_revocation_takes_the_old_copy_too() {
     let (agency, ben) = agency_and_app();
     migrate(&agency, TO_METRES);

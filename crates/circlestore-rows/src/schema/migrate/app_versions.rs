@@ -3,7 +3,12 @@
 use circlestore_protocol::Position;
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use crate::schema::parse::{head::StatementHead, source::SchemaSource, statement::Statement};
+use crate::schema::{
+    SchemaErrors,
+    parse::{head::StatementHead, source::SchemaSource, statement::Statement},
+    problem::Problem,
+    report::ProblemReport,
+};
 
 /// What a schema's migrations say of its version.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -29,6 +34,19 @@ impl SchemaVersions {
             current,
             oldest_app,
         }
+    }
+
+    /// Once a schema has a number, no migration may lower it, and one that does more than add must raise it.
+    pub fn check_next(current: u32, ddl: &str) -> Result<(), SchemaErrors> {
+        let before = Self {
+            current: Some(current),
+            oldest_app: 0,
+        };
+        let (after, mut report) = (before.after(ddl), ProblemReport::default());
+        if after.current < before.current || (1..=current).contains(&after.oldest_app) {
+            report.add(0, Problem::NeedsHigherVersion(current));
+        }
+        report.conclude(ddl)
     }
 
     /// Whether this text is `PRAGMA user_version`, and nothing else.
@@ -120,8 +138,17 @@ mod tests {
     }
 
     #[test]
-    fn a_migration_without_a_number_keeps_the_one_before() {
-        let eighth = SchemaVersions::default().after("PRAGMA user_version = 8");
-        assert_eq!(eighth.after("DROP TABLE trip").oldest_app, 8);
+    fn a_schema_that_has_a_number_needs_a_higher_one_to_do_more_than_add() {
+        for (current, ddl, is_allowed) in [
+            (0, "DROP TABLE trip", true),
+            (8, "DROP TABLE trip", false),
+            (8, "DROP TABLE trip; PRAGMA user_version = 8", false),
+            (8, "DROP TABLE trip; PRAGMA user_version = 9", true),
+            (8, "CREATE INDEX by_van ON trip (van)", true),
+            (8, "PRAGMA user_version = 7", false),
+        ] {
+            let checked = SchemaVersions::check_next(current, ddl);
+            assert_eq!(checked.is_ok(), is_allowed, "{ddl}");
+        }
     }
 }

@@ -84,14 +84,21 @@ pub(crate) fn catch_up(database: &mut Database) -> Result<()> {
                 true => Durability::Durable,
                 false => Durability::Recomputable,
             };
-            database.write(durability, catch_up_within)
+            database.write(durability, catch_up_within).map(drop)
         }
         Err(error) => Err(error),
     };
     match outcome {
         // All that it has is in the database in use too, so its damage must not stop the device.
         Err(error) if error.name() == "DatabaseDamaged" && database.old_app.may_have_copy => {
-            database.write(Durability::Durable, release)
+            database.write(Durability::Durable, |database| {
+                // Without its record, nothing would say that a file which cannot be read has been replaced.
+                if let Some(number) = super::number(database)? {
+                    database.old_app.close();
+                    database.files()?.remove(number)?;
+                }
+                release(database)
+            })
         }
         // A full disk must still be readable, unless that would show a circle that the user has left.
         Err(error) if error.name() == "DiskFull" => {
@@ -107,8 +114,8 @@ pub(crate) fn catch_up(database: &mut Database) -> Result<()> {
     }
 }
 
-/// The same, under the write lock of the database in use.
-pub(crate) fn catch_up_within(database: &mut Database) -> Result<()> {
+/// The same, under the write lock of the database in use. Returns whether it has forwarded anything.
+pub(super) fn catch_up_within(database: &mut Database) -> Result<bool> {
     with_both(database, |database, copy, mut record| {
         let (must_forward, is_behind) = copy.read(|copy| {
             let must_forward = forwarding::is_due(copy, &record)?;
@@ -124,9 +131,9 @@ pub(crate) fn catch_up_within(database: &mut Database) -> Result<()> {
                 forwarding::forward_the_rest(database, copy, record)
             })?;
         }
-        Ok(())
+        Ok(must_forward)
     })
-    .map(drop)
+    .map(|it| it == Some(true))
 }
 
 /// Wipes out of the old copy what it has purged or has no use for. Others get the database between its steps.

@@ -118,14 +118,6 @@ pub(super) fn forward_the_rest(
     database.put(RECORD, &record)
 }
 
-/// Begins a write in the old copy. Its list of edited local rows starts afresh, once the database in use has them for good.
-pub(super) fn forget_forwarded_edits(copy: &mut Database, record: &Record) -> Result<()> {
-    if !is_due(copy, record)? {
-        copy.rows.forget_noted_edits()?;
-    }
-    Ok(())
-}
-
 fn copy_receipts(from: &Database, to: &Database) -> Result<()> {
     let select = format!("SELECT name, value FROM circlestore__meta WHERE {RECEIPTS}");
     let receipts: Vec<(String, Vec<u8>)> = from.select(&select, [], |row| row.try_into())?;

@@ -133,6 +133,12 @@ pub(crate) fn number(database: &Database) -> Result<Option<u64>> {
     Ok(record(database)?.map(|it| it.number))
 }
 
+/// Whether a database keeps the one with this number as its old copy.
+pub(super) fn is_kept_by(connection: &rusqlite::Connection, number: u64) -> Result<bool> {
+    let record = connection.get::<Record>(RECORD)?;
+    Ok(record.is_some_and(|it| it.number == number))
+}
+
 /// Follows a transaction of syncing, inside it.
 pub(crate) fn note_syncing(database: &mut Database, has_roster_changes: bool) -> Result<()> {
     let Some(mut record) = record(database)? else {

@@ -157,11 +157,15 @@ pub(crate) fn begin_write(database: &mut Database, is_harmless: bool) -> Result<
     let Some(outdated) = versions::outdated(database)? else {
         return Ok(());
     };
-    following::catch_up_within(database)?;
-    let is_open = with_both(database, |database, copy, record| {
+    let has_just_forwarded = following::catch_up_within(database)?;
+    let is_open = with_both(database, |database, copy, _| {
         copy.begin_write(Durability::Durable)?;
         let begun = versions::may_use(database, copy).and_then(|may_use| {
-            forwarding::forget_forwarded_edits(copy, &record).map(|()| may_use)
+            // The list of edited local rows starts afresh, once the database in use has committed them.
+            if !has_just_forwarded {
+                copy.rows.forget_noted_edits()?;
+            }
+            Ok(may_use)
         });
         match begun {
             Ok(true) => exchange_counters(&database.rows, &copy.rows),

@@ -53,6 +53,16 @@ pub(crate) fn outdated(database: &Database) -> Result<Option<Error>> {
     Ok((app < needed).then_some(Error::AppOutdated { app, needed }))
 }
 
+/// Fails unless a migration, which follows those that are queued, has a number that warns the apps that it would mislead.
+pub(crate) fn check_number(database: &Database, queued: &[String], ddl: &str) -> Result<()> {
+    let stated = |ddl: &String| SchemaVersions::default().after(ddl).current;
+    let current = match queued.iter().rev().find_map(stated) {
+        Some(current) => current,
+        None => user_version(database, database)?,
+    };
+    Ok(SchemaVersions::check_next(current, ddl)?)
+}
+
 /// What `PRAGMA user_version` gives an app whose statements run in `shown`.
 pub(super) fn user_version(database: &Database, shown: &Database) -> Result<u32> {
     if let Some(stated) = of(shown)?.current {
