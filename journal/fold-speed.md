@@ -75,6 +75,11 @@ A local commit's profile has two new items since 064a63d9: reading the rows' ide
 
 A join by replay of 100,000 writes is as flat: 5.6 s on that thread, of which the fold is 41%. Its tail is downloaded and verified whole before any is folded. Overlapping the two was not built.
 
+## Queued migrations
+
+Queueing a migration checked all the earlier ones again, so 120 small ones took over 20 s of processor time through Node. The schema that the queue leads to is now kept between calls. The same 120 take 0.97 s through Rust, in one run of a
+development build, and the last ten cost 4.6 times the first ten. A new process still reads the whole queue once.
+
 ## Bytes on the wire
 
 Row identities had raised a store write's overhead from 154 to 184 bytes. They were sent as a general record, at 12 bytes for a change and 4 for a reference, and 8 more for each identity that is not the first. They now take 2 and 3,

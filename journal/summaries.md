@@ -44,5 +44,7 @@ Single runs. Those after are at full size [on 200 machines](earlier-measurements
 
 A circle's part that deletes, or updates a constrained column, is sent from behind too, but its guard fails on any write to the circle. In a circle that is written more often than
 the device's link is behind, it waits until the device is current, and holds up the outbox. So does a write that deletes a store row.
+The device's own earlier write fails such a guard too, so 150 offline writes that each delete a circle's row take 31 s at a round trip of 200 ms. To send them together, a guard would have to pass over its author's
+writes, and the device would have to show that the write holds whether or not those apply. That needs a change to the protocol, and was not built.
 Tags are made with an epoch's key, so after a removal from its circle a guard fails until the device has read the first write of the new epoch. That took 33 s once.
 [The guide](../docs/guide/writes.md#writes-that-need-not-wait) lists the cases. A guard can [now advance](writes-behind-a-backlog.md) past some of these.
