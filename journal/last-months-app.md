@@ -38,6 +38,12 @@ The outcomes of its writes, the directory, and purges. Each is a comparison with
 - **With no old copy, an old app's SQL fails** as `UpdateNeeded`. That is so after a new install from a checkpoint, since no relay keeps the earlier rows.
 - **A purge runs in place in the old copy,** so a large one holds up an old app.
 
+## Which apps are still old
+
+Before she migrates, an admin asks with `devices --all`. Devices could have said so in the log, but a daily write from each of 30,000 is traffic for all the others. So relays remember each device's last session, as a **sighting**.
+Nothing is decided by one, so it is saved late, unsynced and apart from the log. Its position is how far the device was sent the log, since devices acknowledge bytes and not positions.
+A cluster's relay renews its open sessions' sightings every ten minutes, so another relay's answer can be that old.
+
 ## What went wrong
 
 When a write had applied, its dependents were taken off, as they are for one that has lost. Those that had applied too were then recorded as staying in rows that they had left. The directed tests decided one write at a time. The simulation found it in four of eight histories.

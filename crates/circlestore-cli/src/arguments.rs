@@ -110,7 +110,11 @@ pub enum Command {
     /// List the users and their devices
     Users,
     /// List this user's devices, each of which reads all that she may read
-    Devices,
+    Devices {
+        /// As an admin, ask a relay when each of the store's devices last synced, and how far
+        #[arg(long)]
+        all: bool,
+    },
     /// Create circles, and change or list their members
     #[command(subcommand)]
     Circle(circle::CircleCommand),

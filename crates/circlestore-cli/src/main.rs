@@ -3,6 +3,7 @@
 
 mod administration;
 mod advice;
+mod all_devices;
 mod app_schema;
 mod arguments;
 mod audit;
@@ -201,7 +202,8 @@ fn run(
         Command::Types { kysely } => types::run(&folder.open()?, kysely, output),
         Command::Directory(command) => directory::run(&folder.open()?, command, output),
         Command::Users => membership::users(&folder.open()?, output),
-        Command::Devices => membership::devices(&folder.open()?, output),
+        Command::Devices { all: true } => all_devices::run(&folder.open()?, output),
+        Command::Devices { all: false } => membership::devices(&folder.open()?, output),
         Command::Circle(command) => circle::run(&folder.open()?, command, output),
         Command::Sql {
             sql,

@@ -68,6 +68,7 @@ mod replay;
 mod roster;
 mod rules;
 mod short_forms;
+mod sighting;
 mod signature;
 mod snapshot;
 mod upload;
@@ -103,6 +104,7 @@ pub use replay::{AuthorSequences, GivenBack, SequenceNumbers, SequenceProof, Wri
 
 pub use roster::*;
 pub use rules::Rules;
+pub use sighting::Sighting;
 pub use signature::Signature;
 pub use snapshot::{
     CircleClaim, KeyLink, MemberTag, SignerLink, Snapshot, SnapshotCopy, SnapshotTerms,

@@ -269,6 +269,10 @@ pub enum ToRelay {
         /// The entry.
         founding: Box<crate::ReturnedFounding>,
     },
+    /// The schema that the device's app was written for. It has no answer, and goes only into the device's sighting.
+    AppSchema(u32),
+    /// Asks for `Sightings`. Only an admin may.
+    AskSightings,
 }
 
 /// Some of an audience's history.
@@ -589,6 +593,8 @@ pub enum ToDevice {
     /// Only for a device that has made an [`Inquiry`], and ahead of the `Challenge` or as the last message. It is for
     /// whatever dials, and no part of a session.
     Directions(Directions),
+    /// The latest sighting of each device that relays have one of. `None` for a user who is no admin.
+    Sightings(Option<Vec<crate::Sighting>>),
 }
 
 /// A change to the store's roster that a relay [asks for](ToDevice::ChangesDue).

@@ -42,6 +42,7 @@ mod scheduler;
 pub mod sequencer;
 mod server;
 mod session;
+mod sightings;
 mod state;
 mod store;
 #[cfg(feature = "testing")]

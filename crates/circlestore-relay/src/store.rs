@@ -18,6 +18,7 @@ use crate::{
     log::{LogFollower, StoreLog},
     metrics::Counted,
     sequencer::{Local, PendingAnswer, Request, Sequencer},
+    sightings::Sightings,
 };
 
 /// Its tasks end when it is dropped.
@@ -25,6 +26,7 @@ pub(crate) struct Store {
     pub log: Arc<StoreLog>,
     pub fan_out: Arc<FanOut>,
     pub sequencer: Arc<dyn Sequencer>,
+    pub sightings: Arc<Sightings>,
     local: Arc<Local>,
     sessions: Mutex<BTreeMap<DeviceId, DeviceSessions>>,
     tasks: Vec<AbortHandle>,
@@ -49,7 +51,13 @@ impl Store {
                 .spawn_among_sessions(running.map(drop).boxed());
             task
         });
-        let tasks = rounds.chain([upkeep]).collect();
+        let sightings = Arc::new(Sightings::new(log.clone()));
+        let saving = context.engine().keeps_sightings().then(|| {
+            let (saving, task) = abortable(sightings.clone().keep_saving());
+            context.host().spawn(saving.map(drop).boxed());
+            task
+        });
+        let tasks = rounds.chain([upkeep]).chain(saving).collect();
         let local = Arc::new(Local::start(log.clone()));
         let sequencer = context.router().route(id, local.clone());
         let _counted = Counted::new(&context.metrics().open_stores);
@@ -57,6 +65,7 @@ impl Store {
             log,
             fan_out,
             sequencer,
+            sightings,
             local,
             sessions: Mutex::default(),
             tasks,

@@ -59,7 +59,8 @@ pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};
 pub use circlestore_protocol::file::{BadFileReference, FileReference};
 pub use circlestore_protocol::{
-    Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, StoreId, UserId, WriteId,
+    Audience, CircleId, Code, CodeKind, DeviceId, Epoch, Pass, Position, Sighting, StoreId, UserId,
+    WriteId,
 };
 #[doc(hidden)]
 pub use circlestore_rows::RowsRead;

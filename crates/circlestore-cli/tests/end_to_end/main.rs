@@ -46,6 +46,7 @@ mod rust_guides;
 mod searches;
 mod sharing;
 mod shell;
+mod sightings;
 mod sizes;
 mod sql;
 mod stores;

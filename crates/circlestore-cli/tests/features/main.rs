@@ -18,7 +18,7 @@ mod race;
 mod relays;
 
 use relays::Relays;
-use rig::{Guide, Site, keeping};
+use rig::{Guide, Site, keeping, sightings};
 
 macro_rules! guides {
     ($($name:literal),*) => { [$(($name, Guide(include_str!(concat!("../../../../docs/guide/", $name, ".md"))))),*] };
@@ -35,6 +35,9 @@ fn every_feature_works_on_a_cluster() {
     ] {
         story(&relays.found(&Site::new(), keeping::SCHEMA));
     }
+    sightings::an_admin_sees_how_far_devices_are_and_on_which_schema(
+        &relays.found(&Site::new(), sightings::SCHEMA),
+    );
     let guides = guides![
         "live-queries",
         "merge-rules",

@@ -17,6 +17,7 @@ pub mod keeping;
 pub mod mirrors;
 mod process;
 mod relay;
+pub mod sightings;
 pub mod steps;
 
 use std::{

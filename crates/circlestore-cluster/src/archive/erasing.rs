@@ -8,7 +8,8 @@ use crate::fault::Fault;
 const EDITS: &str = "SELECT coalesce(max(edits), 0) FROM editions WHERE store = $1";
 const NO_VERSION: &str = "UPDATE editions SET trim_points = 0 WHERE store = $1";
 /// With the most rows that one transaction deletes.
-const TABLES: [(&str, usize); 9] = [
+const TABLES: [(&str, usize); 10] = [
+    ("sightings", 16384),
     ("chunks", 256),
     ("records", 4096),
     ("streams", 16384),

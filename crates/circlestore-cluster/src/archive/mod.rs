@@ -12,6 +12,7 @@ mod pieces;
 mod reading;
 mod restrictions;
 mod share;
+mod sightings;
 mod streams;
 mod trimming;
 mod writing;

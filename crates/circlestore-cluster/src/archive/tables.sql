@@ -44,6 +44,15 @@ CREATE TABLE IF NOT EXISTS snapshots (
     position bigint NOT NULL
 );
 
+-- When each device last had a session.
+CREATE TABLE IF NOT EXISTS sightings (
+    store bytea NOT NULL,
+    device bytea NOT NULL,
+    unix_ms bigint NOT NULL,
+    sighting bytea NOT NULL,
+    PRIMARY KEY (store, device)
+);
+
 -- Each store's snapshot and anchor, which can be too large for one value.
 CREATE TABLE IF NOT EXISTS pieces (
     store bytea NOT NULL,

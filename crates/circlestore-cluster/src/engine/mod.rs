@@ -21,7 +21,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId};
+use circlestore_protocol::{DeviceId, Position, Sighting, StoreId};
 use circlestore_relay::{
     engine::{
         Batch, Engine, EngineError, Following, LogRange, MARK, Page, Restrictions, StoreSize,
@@ -442,6 +442,22 @@ impl Engine for Clustered {
                 },
             )
             .await?)
+    }
+
+    fn keeps_sightings(&self) -> bool {
+        true
+    }
+
+    async fn keep_sightings(
+        &self,
+        store: StoreId,
+        sightings: Vec<Sighting>,
+    ) -> Result<(), EngineError> {
+        Ok(self.logs.archive.keep_sightings(store, &sightings).await?)
+    }
+
+    async fn sightings(&self, store: StoreId) -> Result<Vec<Sighting>, EngineError> {
+        Ok(self.logs.archive.sightings(store).await?)
     }
 
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {

@@ -592,7 +592,18 @@ fn every_message_and_change_is_encoded_signed_and_sealed_as_it_always_was() {
                 homes: vec!["wss://a".into()],
                 others: Vec::new(),
             },
-        ));
+        ))
+        + &line(ToRelay::AppSchema(7))
+        + &line(ToRelay::AskSightings)
+        + &line(ToDevice::Sightings(Some(vec![
+            circlestore_protocol::Sighting {
+                device: circlestore_protocol::DeviceId([3; 8]),
+                unix_ms: 1000,
+                position: Position(300),
+                version: StoreFormat::NINE,
+                schema: Some(7),
+            },
+        ])));
     let golden = std::fs::read_to_string(path).unwrap();
     golden
         .lines()

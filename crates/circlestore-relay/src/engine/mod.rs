@@ -16,7 +16,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId};
+use circlestore_protocol::{DeviceId, Position, Sighting, StoreId};
 use futures_util::stream::BoxStream;
 
 pub(crate) use self::embedded::Provenance;
@@ -218,6 +218,21 @@ pub trait Engine: Chunks + Trimming {
         through: Position,
         page_bytes: usize,
     ) -> Result<Page<FiledWrap>, EngineError>;
+
+    /// Whether it has a place for sightings. If not, a relay keeps them only in memory.
+    fn keeps_sightings(&self) -> bool {
+        false
+    }
+
+    /// Keeps each, unless it has a later one of that device. They need not be durable.
+    async fn keep_sightings(&self, _store: StoreId, _: Vec<Sighting>) -> Result<(), EngineError> {
+        Ok(())
+    }
+
+    /// The sightings that have been kept.
+    async fn sightings(&self, _store: StoreId) -> Result<Vec<Sighting>, EngineError> {
+        Ok(Vec::new())
+    }
 
     /// The latest snapshot that was kept.
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError>;

@@ -34,6 +34,7 @@ use crate::{
     rates::{UserRate, Work},
     scheduler::{Claim, Class},
     sequencer::{Holding, PendingAnswer, RelayLoad, Request, SequencerAnswer},
+    sightings::Visit,
     store::Store,
     trimming::hold_trim_point,
 };
@@ -51,6 +52,8 @@ pub(super) struct Requests {
     files: OnceLock<Box<FileDesk>>,
     upload: IncomingUpload,
     downlink: Arc<Downlink>,
+    /// An audit's session has none.
+    visit: Option<Visit>,
     questions: mpsc::Sender<Question>,
     answers: mpsc::Sender<AwaitedAnswer<Box<ToDevice>>>,
     chunks: mpsc::Sender<AwaitedAnswer<ChunkReply>>,
@@ -86,7 +89,10 @@ impl Requests {
             .ok();
         let rate = store.log.rates().of(user);
         let desk = ChunkDesk::new(store.log.clone(), keys.id(), rate.clone());
+        let is_syncing = user.is_some() && !hello.rosters_only;
+        let visit = is_syncing.then(|| store.sightings.begin_visit(hello, downlink.clone()));
         let requests = Self {
+            visit,
             store,
             device: keys.id(),
             keys,
@@ -286,6 +292,20 @@ impl Requests {
             ToRelay::OutboxWaits => {
                 self.downlink.note_outbox_waits(log.head().position);
                 return Ok(Handled::Done);
+            }
+            ToRelay::AppSchema(schema) => {
+                self.visit.iter().for_each(|it| it.note_schema(schema));
+                return Ok(Handled::Done);
+            }
+            ToRelay::AskSightings => {
+                let is_admin = |user| log.view().state.rosters().store().is_admin(user);
+                let (may_ask, mut sightings) = (self.rate.user().is_some_and(is_admin), None);
+                // They are read here, so that a session has one such request under way at most.
+                if may_ask {
+                    let all = self.store.sightings.all().await;
+                    sightings = Some(all.or(Err(CloseReason::Unavailable))?);
+                }
+                async { Ok(ToDevice::Sightings(sightings).into()) }.boxed()
             }
             // Its probe was forgotten, or never sent.
             ToRelay::Acknowledge { .. } => return Ok(Handled::Done),

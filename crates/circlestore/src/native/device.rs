@@ -274,6 +274,11 @@ impl Device {
         audit::log(self, query, true)
     }
 
+    /// Asks a relay when each of the store's devices last synced, how far, and with which versions. Only an admin may.
+    pub fn sightings(&self) -> Result<Vec<crate::Sighting>> {
+        audit::sightings(self)
+    }
+
     /// As [`Self::export_into`], into a new file that is not encrypted.
     pub fn export(&self, file: &Path) -> Result<Position> {
         export::export(self, file)

@@ -59,6 +59,8 @@ mod syncer;
 mod upkeep;
 mod writes;
 
+#[cfg(feature = "native")]
+pub(crate) use self::audit::sightings::SightingsQuery;
 pub use self::{
     audit::{Audit, AuditAction, Log, LogEntry, LogQuery, Subject},
     connection::chunk_cache::ChunkFetch,

@@ -150,6 +150,7 @@ impl Embedded {
         let shared = self.0.clone();
         self.change(move |connection| {
             shared.folder.forget_snapshot(store)?;
+            shared.sightings.lock().forget(store)?;
             let chunks = "DELETE FROM chunks WHERE id IN (SELECT id FROM uploads WHERE store = ?)";
             connection.execute(chunks, [store.0])?;
             for table in ["uploads", "trim_points", "anchors", "receipts"] {

@@ -13,6 +13,7 @@ mod mirroring;
 mod operating;
 mod origin;
 mod queries;
+mod sightings;
 mod tables;
 mod writer;
 
@@ -20,7 +21,7 @@ use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{DeviceId, Position, StoreId};
+use circlestore_protocol::{DeviceId, Position, Sighting, StoreId};
 use futures_util::{
     StreamExt,
     stream::{self, BoxStream},
@@ -67,6 +68,7 @@ struct EmbeddedInner {
     readers: Mutex<Vec<Connection>>,
     reading: Arc<Semaphore>,
     chunk_store: ChunkStore,
+    sightings: Mutex<sightings::SightingsFile>,
     shelving: tokio::sync::Mutex<()>,
 }
 
@@ -107,6 +109,7 @@ impl Embedded {
             readers,
             reading,
             chunk_store,
+            sightings: sightings::SightingsFile::in_folder(path).into(),
             shelving,
         })))
     }
@@ -290,6 +293,24 @@ impl Engine for Embedded {
             queries::wraps(connection, kept, recipient, after, through, page_bytes)
         })
         .await
+    }
+
+    fn keeps_sightings(&self) -> bool {
+        true
+    }
+
+    async fn keep_sightings(
+        &self,
+        store: StoreId,
+        sightings: Vec<Sighting>,
+    ) -> Result<(), EngineError> {
+        self.blocking(move |shared| shared.sightings.lock().keep(store, &sightings))
+            .await
+    }
+
+    async fn sightings(&self, store: StoreId) -> Result<Vec<Sighting>, EngineError> {
+        self.blocking(move |shared| shared.sightings.lock().read(store))
+            .await
     }
 
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {

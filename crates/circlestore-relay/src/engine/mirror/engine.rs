@@ -2,7 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use circlestore_protocol::{Chunk, DeviceId, Hash, Position, StoreId};
+use circlestore_protocol::{Chunk, DeviceId, Hash, Position, Sighting, StoreId};
 use futures_util::stream::BoxStream;
 
 use super::{Mirrored, batch::Edit, sender::Task};
@@ -113,6 +113,22 @@ impl Engine for Mirrored {
         self.local()
             .wraps(store, recipient, after, through, page_bytes)
             .await
+    }
+
+    fn keeps_sightings(&self) -> bool {
+        true
+    }
+
+    async fn keep_sightings(
+        &self,
+        store: StoreId,
+        sightings: Vec<Sighting>,
+    ) -> Result<(), EngineError> {
+        self.local().keep_sightings(store, sightings).await
+    }
+
+    async fn sightings(&self, store: StoreId) -> Result<Vec<Sighting>, EngineError> {
+        self.local().sightings(store).await
     }
 
     async fn snapshot(&self, store: StoreId) -> Result<Option<Bytes>, EngineError> {

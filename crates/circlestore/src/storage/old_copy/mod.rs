@@ -83,6 +83,11 @@ pub(crate) fn set_app_schema(database: &mut Database, schema: u32) -> Result<()>
     })
 }
 
+/// The schema that the app named when it last opened the device.
+pub(crate) fn app_schema(database: &Database) -> Result<Option<u32>> {
+    database.get(APP_SCHEMA)
+}
+
 /// Whether the app that last opened the device could not go on after this migration. One whose text is unknown may be such.
 pub(crate) fn may_be_needed_for(database: &Database, ddl: Option<&str>) -> Result<bool> {
     let Some(app) = database.get::<u32>(APP_SCHEMA)? else {

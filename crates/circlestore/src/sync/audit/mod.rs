@@ -5,16 +5,20 @@
 //! changes nothing.
 
 mod entries;
+mod side_session;
+#[cfg(feature = "native")]
+pub(crate) mod sightings;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use circlestore_protocol::{
-    Audience, Chain, FlowReceiver, Position, VerifiedEntry, Versions,
-    message::{AuditPage, CloseReason, Hello, Mark, PositionedEntry, ToDevice, ToRelay, Trail},
+    Audience, Chain, FlowReceiver, Position, VerifiedEntry,
+    message::{AuditPage, PositionedEntry, ToDevice, ToRelay, Trail},
 };
 use circlestore_rows::{RowFilter, Value};
 
-use super::{body::PartBody, connection::greeting, state::SyncState};
+use self::side_session::SideSession;
+use super::{body::PartBody, state::SyncState};
 use crate::{Device, Error, Result, Tampering, storage::Database};
 
 pub use self::entries::{AuditAction, LogEntry};
@@ -69,10 +73,9 @@ pub struct Log {
 /// One reading of the log, as far as this device has synced, over one connection.
 pub struct Audit {
     device: Device,
-    relay: String,
+    side_session: SideSession,
     flow: FlowReceiver,
     sync_state: SyncState,
-    mark: Mark,
     trail: Trail,
     filter: RowFilter,
     /// Whether writes to the rows that are asked for may be under other keys, or in another audience.
@@ -121,11 +124,10 @@ impl Audit {
             let after = query.after.max(earliest);
             Ok(Self {
                 device: device.clone(),
-                relay: relay.to_owned(),
+                side_session: SideSession::new(device, database, relay),
                 flow: FlowReceiver::default(),
                 expected: chain_of(trail, database, &sync_state)?,
                 sync_state,
-                mark: database.progress().roster,
                 trail,
                 filter,
                 may_miss_rows,
@@ -157,25 +159,10 @@ impl Audit {
         let Some(message) = self.flow.receive(message).or(Err(Tampering::Nonsense))? else {
             return Ok(self.flow.acknowledgement(0));
         };
+        if let Some(hello) = self.side_session.hear(&message, self.trail.audience())? {
+            return Ok(Some(hello));
+        }
         match message {
-            ToDevice::Challenge { version, nonce, .. } => {
-                let agreed = Versions::for_a_relay_of(version);
-                let versions = agreed.ok_or(Error::UnsupportedVersion(version))?;
-                return Ok(Some(self.hello(versions, nonce)));
-            }
-            ToDevice::Bye(CloseReason::UpdateNeeded) => return Err(Error::UpdateNeeded),
-            ToDevice::Bye(CloseReason::Revoked) => {
-                return Err(Error::NotAMember(self.trail.audience()));
-            }
-            ToDevice::Bye(CloseReason::WrongRelay) => {
-                return Err(greeting::wrong_relay(&self.relay));
-            }
-            ToDevice::Bye(close_reason) => {
-                return Err(Error::RelayUnreachable(format!(
-                    "the relay said {close_reason:?}"
-                )));
-            }
-            ToDevice::Parted => return Err(Error::RelayRestored),
             ToDevice::Welcome { .. } => {}
             ToDevice::Audit(page) => match self.sought() {
                 Some(position) => self.read_undone(position, page)?,
@@ -222,32 +209,6 @@ impl Audit {
             lost_through,
             ..self.log
         })
-    }
-
-    fn hello(&self, versions: Versions, nonce: [u8; 16]) -> ToRelay {
-        let (store, identity) = (self.device.store(), self.device.identity());
-        let (keys, signature) = (
-            identity.keys(),
-            identity.sign(Hello::proof(store, &self.relay, &nonce)),
-        );
-        let (roster, data) = (self.mark, self.mark);
-        ToRelay::Hello(
-            Hello {
-                store,
-                relay: self.relay.clone(),
-                keys,
-                signature,
-                roster,
-                data,
-                rosters_only: true,
-                terms: None,
-                own_after: None,
-                woke_to_send: false,
-                versions,
-                circles: Some(Vec::new()),
-            }
-            .into(),
-        )
     }
 
     fn read(

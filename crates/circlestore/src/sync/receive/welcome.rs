@@ -1,11 +1,14 @@
 //! The end of a greeting. The device now has the rosters up to the log's head, and the list of its own entries.
 
-use circlestore_protocol::{Audience, Rejection, UserId, message::Mark};
+use circlestore_protocol::{
+    Audience, Rejection, UserId,
+    message::{Mark, ToRelay},
+};
 
 use super::{pruning, rosters};
 use crate::{
     Error, Event, Result,
-    storage::{Database, Settings, Sql},
+    storage::{Database, Settings, Sql, old_copy},
     sync::{
         audiences::{keys, transfers},
         batch::Batch,
@@ -92,6 +95,11 @@ fn finish_enrolment(batch: &mut Batch<'_>) -> Result<()> {
 /// Brings the audiences in line with the rosters, which are now complete.
 fn open(batch: &mut Batch<'_>, head: Mark, is_loading: bool) -> Result<()> {
     batch.events.push(Event::Connected);
+    let schema = old_copy::app_schema(batch.database)?;
+    batch
+        .session
+        .outgoing
+        .extend(schema.map(ToRelay::AppSchema));
     // No block will say so.
     if batch.database.progress().data.position == head.position {
         batch.report_progress(Audience::Store, head.position);
