@@ -42,7 +42,8 @@ The outcomes of its writes, the directory, and purges. Each is a comparison with
 
 Before she migrates, an admin asks with `devices --all`. Devices could have said so in the log, but a daily write from each of 30,000 is traffic for all the others. So relays remember each device's last session, as a **sighting**.
 Nothing is decided by one, so it is saved late, unsynced and apart from the log. Its position is how far the device was sent the log, since devices acknowledge bytes and not positions.
-A cluster's relay renews its open sessions' sightings every ten minutes, so another relay's answer can be that old.
+A cluster's relay renews its open sessions' sightings every ten minutes, so another relay's answer can be that old. A relay that stops loses its last two seconds, and what its open sessions have read since their renewal.
+The command has not been timed with 30,000 devices.
 
 ## What went wrong
 

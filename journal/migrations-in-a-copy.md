@@ -40,6 +40,13 @@ These are single runs on a memory disk, without link-time optimisation, on a mac
 | convert a column, encrypted | 10.9 s | 83 ms | 89 MB |
 | create an index | 2.7 s | 66 ms | 72 MB |
 
+With the four writes a second that the example now makes, and a load of about 100:
+
+| migration, on 400,000 rows | longest wait in place | in a copy | peak memory in place | in a copy |
+| --- | --- | --- | --- | --- |
+| drop a column | 6,693 ms | 97 ms | 42 MB | 88 MB |
+| convert a column, encrypted | 12,851 ms | 46 ms | 57 MB | 89 MB |
+
 On that machine's shared disk the drop's longest wait was 720 ms, with or without a key.
 
 ## What went wrong
