@@ -112,6 +112,15 @@ fn many_stores_keep_every_promise_although_their_relay_is_killed_and_can_be_used
 }
 
 #[test]
+fn a_paced_shard_reads_its_start_time_once_it_is_connected() {
+    let mut shard = Running::start(&["stores", STORES, "--size=smoke", "--paced"]);
+    std::io::Write::write_all(shard.0.stdin.as_mut().unwrap(), b"1\n").unwrap();
+    let said = shard.failure();
+    assert!(said.contains("connected; waiting for the time"), "{said}");
+    assert!(said.contains("this machine was ready"), "{said}");
+}
+
+#[test]
 fn shards_that_share_only_a_start_time_leave_files_that_merge_into_one_report() {
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let path = |name: &str| folder.path().join(name).display().to_string();

@@ -122,6 +122,7 @@ mod tests {
                     shards: NonZeroUsize::new(shards).unwrap(),
                     shard,
                     start_at: None,
+                    paced: false,
                     largest_on: NonZeroUsize::new(largest_on),
                     coordinator: None,
                 };

@@ -91,6 +91,9 @@ struct Sharding {
     /// When the load begins, in seconds since 1970; by default as soon as this shard is connected
     #[arg(long, value_name = "TIME")]
     start_at: Option<f64>,
+    /// Reads that time from the input instead, once this shard has said that it is connected
+    #[arg(long, conflicts_with = "start_at")]
+    paced: bool,
     /// Gives the first so many shards the largest store's devices, and no others
     #[arg(long, value_name = "N", requires = "coordinator")]
     largest_on: Option<NonZeroUsize>,
@@ -119,9 +122,10 @@ fn run_shard(arguments: &Arguments, folder: &Path, alarm: Alarm) -> Result<Optio
     let text = resolve(&arguments.workload, &arguments.overrides)?;
     let workload = Workload::parse(&text)?;
     let layout = Layout::new(&workload, sharding)?;
+    let has_a_start = sharding.start_at.is_some() || sharding.paced;
     ensure!(
-        sharding.shards.get() == 1 || sharding.start_at.is_some() || arguments.found_only,
-        "several shards need the same --start-at"
+        sharding.shards.get() == 1 || has_a_start || arguments.found_only,
+        "several shards need the same --start-at, or --paced"
     );
     arguments
         .keep
@@ -157,6 +161,7 @@ fn run_shard(arguments: &Arguments, folder: &Path, alarm: Alarm) -> Result<Optio
     let connected = clock.now();
     let began = match sharding.start_at {
         Some(time) => on_clock(time, clock)?,
+        None if sharding.paced => on_clock(ask_for_start(clock)?, clock)?,
         None => connected + LEAD_IN,
     };
     processes.share(Some(began))?;
@@ -224,13 +229,21 @@ fn start_guests(layout: &Layout, sharding: &Sharding, folder: &Path) -> Result<V
     layout.guests.iter().map(start).collect()
 }
 
+/// Nobody can say beforehand how long a large run takes to connect, and a time that is too early wastes it.
+fn ask_for_start(clock: Clock) -> Result<f64> {
+    clock.say("connected; waiting for the time at which the load begins");
+    let mut line = String::new();
+    std::io::stdin().read_line(&mut line)?;
+    (line.trim().parse()).context("the input is not a time in seconds since 1970")
+}
+
 /// A time in seconds since 1970, which must still be to come, as this clock will show it.
 fn on_clock(time: f64, clock: Clock) -> Result<Micros> {
     let time = Duration::try_from_secs_f64(time).context("--start-at is not a time")?;
     let now = SystemTime::UNIX_EPOCH.elapsed()?;
     let wait = time.checked_sub(now).with_context(|| {
         let late = now.saturating_sub(time).as_secs_f64();
-        format!("this machine was ready {late:.1} s after --start-at")
+        format!("this machine was ready {late:.1} s after the time at which the load begins")
     })?;
     Ok(clock.now() + wait.as_micros() as Micros)
 }
