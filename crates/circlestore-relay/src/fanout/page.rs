@@ -17,6 +17,9 @@ use crate::{
     record::{Record, RecordStream},
 };
 
+/// To look into the streams of so many circles for each page takes longer than to read the whole log.
+const MANY_CIRCLES: usize = 4096;
+
 /// A write or a run of answers of this size is large: it takes turns with other readers' data.
 pub(crate) const LIVE_PAGE_BYTES: usize = 64 << 10;
 
@@ -183,7 +186,12 @@ impl FeedPage {
             let view = log.view();
             revocation(view.state.rosters(), reader).unwrap_or(view.state.tip().position)
         };
-        if let Some(page) = log.shared_page(after).await? {
+        let is_in_many_circles = {
+            let view = log.view();
+            let mut circles = (view.state.rosters()).circles_between(reader.user, after, end);
+            circles.nth(MANY_CIRCLES).is_some()
+        };
+        if let Some(page) = log.shared_page(after, is_in_many_circles).await? {
             let last = last_of_page(page.between(after, end), &log.view(), reader, after);
             let end = last.map_or(end, |last| last.min(end));
             if let records @ [.., last] = page.between(after, end) {

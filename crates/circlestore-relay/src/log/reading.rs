@@ -14,6 +14,11 @@ use crate::{
     state::TrimPoints,
 };
 
+/// Every read looks into each of its ranges, however few of them reach its page. So with a page at a time, the
+/// rosters of 70,000 circles would take minutes. [`StoreLog::read_ahead`] reads a page more for each so many ranges.
+const RANGES_A_PAGE: usize = 1024;
+const MOST_PAGES_AHEAD: usize = 16;
+
 impl StoreLog {
     /// As [`crate::engine::Engine::read`], for ranges within the view. It fails rather than leave a
     /// gap.
@@ -22,8 +27,28 @@ impl StoreLog {
         log_ranges: &[LogRange],
         lane: ReadLane,
     ) -> Result<Page<Record>, Unserved> {
-        self.check_serving()?;
         let page_bytes = self.context.limits().page();
+        self.read_up_to(page_bytes, log_ranges, lane).await
+    }
+
+    /// As [`Self::read`], for a reader that wants all that the ranges hold. It may get several pages at once.
+    pub async fn read_ahead(
+        &self,
+        log_ranges: &[LogRange],
+        lane: ReadLane,
+    ) -> Result<Page<Record>, Unserved> {
+        let pages = (1 + log_ranges.len() / RANGES_A_PAGE).min(MOST_PAGES_AHEAD);
+        let bytes = pages * self.context.limits().page();
+        self.read_up_to(bytes, log_ranges, lane).await
+    }
+
+    async fn read_up_to(
+        &self,
+        page_bytes: usize,
+        log_ranges: &[LogRange],
+        lane: ReadLane,
+    ) -> Result<Page<Record>, Unserved> {
+        self.check_serving()?;
         let (log_ranges, ends): (Vec<_>, Vec<_>) = {
             let view = self.view();
             let with_ends = log_ranges
@@ -38,12 +63,18 @@ impl StoreLog {
         }
         check_whole(&self.trim_points(), &log_ranges)?;
         let turn = self.context.reads().turn(lane).await;
-        self.read_from_engine(turn, &log_ranges, &ends).await
+        self.read_from_engine(turn, page_bytes, &log_ranges, &ends)
+            .await
     }
 
     /// A page of the whole log that has the record after `after`, if one is in memory already or
-    /// others are waiting for the engine too. A lone reader does better to read only what is for it.
-    pub async fn shared_page(&self, after: Position) -> Result<Option<SharedPage>, Unserved> {
+    /// others are waiting for the engine too. A lone reader does better to read only what is for it, unless it
+    /// `is_in_many_circles`.
+    pub async fn shared_page(
+        &self,
+        after: Position,
+        is_in_many_circles: bool,
+    ) -> Result<Option<SharedPage>, Unserved> {
         self.check_serving()?;
         let pages = self.context.pages();
         let reads = self.context.reads();
@@ -62,7 +93,7 @@ impl StoreLog {
         let page = cached();
         if page.is_some()
             || after >= rest[0].through
-            || !reads.has_backlog(self.context.host().now())
+            || !(is_in_many_circles || reads.has_backlog(self.context.host().now()))
         {
             return Ok(page);
         }
@@ -72,7 +103,7 @@ impl StoreLog {
         }
         let turn = reads.turn(ReadLane::Backlog).await;
         let page = self
-            .read_from_engine(turn, &rest, &[rest[0].through])
+            .read_from_engine(turn, limits.page(), &rest, &[rest[0].through])
             .await?;
         let keep =
             |page: &SharedPage| pages.insert(self.id, page.clone(), limits.page_cache_bytes());
@@ -83,6 +114,7 @@ impl StoreLog {
     async fn read_from_engine(
         &self,
         turn: ReadTurn<'_>,
+        page_bytes: usize,
         log_ranges: &[LogRange],
         ends: &[Position],
     ) -> Result<Page<Record>, Unserved> {
@@ -91,9 +123,7 @@ impl StoreLog {
             .all(|log_range| matches!(log_range.stream, RecordStream::Roster(_)));
         let context = &self.context;
         context.metrics().engine_reads.inc();
-        let read = context
-            .engine()
-            .read(self.id, log_ranges, context.limits().page());
+        let read = context.engine().read(self.id, log_ranges, page_bytes);
         let page = turn.read(context.host().as_ref(), read).await;
         let page = page.map_err(|error| self.note(error.into()))?;
         // Roster changes are seldom gone, and a gap among them shows, so a greeting saves this read.

@@ -239,14 +239,22 @@ async fn send_all_but_last_page(
 ) -> Result<(Vec<Record>, Option<Position>), End> {
     let (mut entries, mut first) = (Vec::new(), None);
     loop {
-        let changes = log.read(&log_ranges, outlet.lane(ReadLane::Greeting));
+        let changes = log.read_ahead(&log_ranges, outlet.lane(ReadLane::Greeting));
         let page = outlet.await_read(changes).await?;
         let Some(last) = page.items.last().map(|record| record.position()) else {
             break;
         };
         first = first.or(page.items.first().map(|record| record.previous.position));
-        entries = page.items;
-
+        let (mut bytes, page_bytes) = (0, log.context().limits().page());
+        for record in page.items {
+            if bytes >= page_bytes {
+                let full = stamper.message(std::mem::take(&mut entries), Vec::new());
+                outlet.send_missed(encode(&full).into()).await?;
+                bytes = 0;
+            }
+            bytes += record.bytes();
+            entries.push(record);
+        }
         if page.is_last {
             break;
         }

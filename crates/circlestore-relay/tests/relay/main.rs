@@ -16,6 +16,7 @@ mod flow;
 mod greeting_again;
 mod large_circles;
 mod limits;
+mod many_circles;
 mod mirror;
 mod opening;
 mod publishing;
