@@ -112,6 +112,7 @@ impl Upkeep {
         let (tail, mut kept_open) = (&self.logs.tail, BTreeMap::new());
         let (mut is_level, mut list_at) = (tail.watch.is_level(), Instant::now());
         let (mut placements, mut placed_at) = (self.holder.placement(), Instant::now());
+        let mut listed_at = list_at;
         placements.mark_changed();
         loop {
             sleep(SWEEP_EVERY).await;
@@ -122,16 +123,23 @@ impl Upkeep {
             }
             let duties = self.review_duties(has_moved.then_some(&placement), placed_at);
             let appended = tail.watch.take_appended();
-            let may_have_missed = appended.has_gaps || !*is_level.borrow_and_update();
+            if appended.has_gaps || !*is_level.borrow_and_update() {
+                // Every relay doubts its watch when etcd is slow, so they share the lists that three would ask for.
+                let pause = self.logs.etcd.tempo.stretched(SWEEP_EVERY) - SWEEP_EVERY;
+                list_at = list_at.min(listed_at + pause);
+            }
             let mut news = Vec::new();
-            if may_have_missed || Instant::now() >= list_at {
-                list_at = Instant::now();
-                if let Ok(mut listed) = tail.recent().await {
+            if Instant::now() >= list_at {
+                (list_at, listed_at) = (Instant::now(), Instant::now());
+                let listed = match duties.is_unplaced {
+                    true => tail.recent().await,
+                    false => tail.recent_of_interest().await,
+                };
+                if let Ok(listed) = listed {
                     list_at += match duties.is_unplaced {
                         true => LIST_EVERY,
                         false => self.logs.etcd.tempo.stretched(LIST_EVERY),
                     };
-                    listed.retain(|it| duties.is_unplaced || tail.watch.is_wanted(it.0));
                     let listed = Heads::from_iter(listed.iter().map(|it| (it.0, it.1.position)));
                     kept_open
                         .retain(|store, _| listed.contains_key(store) && duties.follows(*store));

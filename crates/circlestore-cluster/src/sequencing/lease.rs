@@ -15,7 +15,7 @@ use std::{
 
 use circlestore_protocol::StoreId;
 use circlestore_relay::engine::MARK;
-use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp};
+use etcd_client::{Compare, CompareOp, GetOptions, KeyValue, Txn, TxnOp, TxnOpResponse};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, watch},
@@ -38,6 +38,8 @@ const IDLE_AFTER: Duration = Duration::from_secs(10);
 const SETTLING: Duration = Duration::from_secs(3);
 /// Longer than an election in etcd, so that one of those sends no device away.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(2);
+/// A stock etcd takes 128 operations in a transaction.
+const ENDED_AT_ONCE: usize = 100;
 /// How long a relay goes on saying that it could not reach another.
 const COMPLAINT: Duration = Duration::from_secs(30);
 
@@ -278,8 +280,8 @@ impl LeaseHolder {
             self.renew_now();
         }
         self.publish(roll);
-        for (relay, revision) in lapsed {
-            self.end(&relay, revision).await?;
+        for lapsed in lapsed.chunks(ENDED_AT_ONCE) {
+            self.end(lapsed).await?;
         }
         Ok(())
     }
@@ -346,17 +348,19 @@ impl LeaseHolder {
         self.roll.send_replace(roll.into());
     }
 
-    /// Ends another relay's lease, unless it has been renewed after all.
-    async fn end(&self, relay: &Address, revision: i64) -> Result<(), Fault> {
-        let txn = Txn::new()
-            .when([Compare::mod_revision(
-                key(relay),
-                CompareOp::Equal,
-                revision,
-            )])
-            .and_then(deletes(relay));
-        if self.etcd.run(txn, 0, |outcome| Ok(outcome.held)).await? {
-            tracing::warn!(relay, "ended the lease of a silent relay");
+    /// Ends other relays' leases, but for any that has been renewed after all. Those of a whole zone lapse together, and to end
+    /// them one by one would take so long that this relay's own lapsed.
+    async fn end(&self, lapsed: &[(Address, i64)]) -> Result<(), Fault> {
+        let end = |(relay, revision): &(Address, i64)| {
+            let is_unrenewed = Compare::mod_revision(key(relay), CompareOp::Equal, *revision);
+            TxnOp::txn(Txn::new().when([is_unrenewed]).and_then(deletes(relay)))
+        };
+        let txn = Txn::new().and_then(Vec::from_iter(lapsed.iter().map(end)));
+        let outcomes = self.etcd.ask(txn, 0, Ok).await?.op_responses();
+        for ((relay, _), outcome) in lapsed.iter().zip(outcomes) {
+            if matches!(outcome, TxnOpResponse::Txn(it) if it.succeeded()) {
+                tracing::warn!(relay, "ended the lease of a silent relay");
+            }
         }
         Ok(())
     }

@@ -41,6 +41,13 @@ impl Coverage {
         self.interests.is_empty() || self.interests.values().any(is_most)
     }
 
+    /// The shards that are wanted, if they are so few that etcd finds each sooner than it lists them all.
+    pub fn few_wanted(&self) -> Option<Shards> {
+        let wanted = Shards::from_iter(self.interests.values().flatten().copied());
+        (!self.interests.is_empty() && wanted.len() <= usize::from(Shard::COUNT) / 4)
+            .then_some(wanted)
+    }
+
     pub fn includes(&self, shard: Shard) -> bool {
         self.has_all || self.begun.contains(&shard)
     }

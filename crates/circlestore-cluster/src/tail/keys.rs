@@ -30,6 +30,10 @@ pub(super) fn recent(store: StoreId) -> String {
     format!("{RECENT}{store}")
 }
 
+pub(super) fn recent_in(shard: Shard) -> String {
+    format!("{RECENT}{shard}")
+}
+
 pub(super) fn edition(store: StoreId) -> String {
     format!("/circlestore/edition/{store}")
 }

@@ -12,6 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use circlestore_protocol::{Position, StoreId};
 use circlestore_relay::{engine::Batch, record::Tip};
 use etcd_client::{Compare, CompareOp, DeleteOptions, GetOptions, KeyValue, Txn, TxnOp};
+use futures_util::future::try_join_all;
 
 use self::{combining::Combiner, watch::SharedWatch};
 pub(crate) use self::{coverage::Interest, watch::Subscription};
@@ -85,6 +86,24 @@ impl EtcdTail {
     /// The stores that have any batch here, and their heads.
     pub async fn recent(&self) -> Result<Vec<(StoreId, Tip)>, Fault> {
         self.tips(keys::RECENT).await
+    }
+
+    /// The same for the shards that this relay has an [`Interest`] in. A list of thousands of stores holds up all of etcd
+    /// for a tenth of a second, and every relay asks for one just when etcd is in trouble.
+    pub async fn recent_of_interest(&self) -> Result<Vec<(StoreId, Tip)>, Fault> {
+        let Some(shards) = self.watch.few_wanted() else {
+            let mut all = self.recent().await?;
+            all.retain(|(store, _)| self.watch.is_wanted(*store));
+            return Ok(all);
+        };
+        let list = |shard| {
+            let prefix = Some(GetOptions::new().with_prefix());
+            let tips = |found: TransactionOutcome| -> Result<Vec<_>, _> {
+                found.read(0).iter().map(tip_of).collect()
+            };
+            self.read([TxnOp::get(keys::recent_in(shard), prefix)], 0, tips)
+        };
+        Ok(try_join_all(shards.into_iter().map(list)).await?.concat())
     }
 
     async fn tips(&self, prefix: &str) -> Result<Vec<(StoreId, Tip)>, Fault> {

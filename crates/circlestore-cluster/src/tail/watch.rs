@@ -45,6 +45,9 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_millis(25);
 /// A watch is given up when it has been behind, and has got no further, for so long. A member that has lost
 /// power would otherwise say nothing for minutes.
 const SILENCE: Duration = Duration::from_secs(1);
+/// Shorter than it takes to find a leader gone and elect another.
+const SILENT_AFTER_A_TURN: Duration = Duration::from_millis(500);
+const TURNED_FOR_GOOD_AFTER: Duration = Duration::from_secs(5);
 /// The least time between watches, in case each ends as soon as it starts.
 const WATCH_GAP: Duration = Duration::from_millis(50);
 /// A subscription that has so much unread is ended, so that it holds up no other.
@@ -147,6 +150,11 @@ impl SharedWatch {
         self.watcher.coverage.lock().is_wanted(Shard::of(store))
     }
 
+    /// As [`Coverage::few_wanted`].
+    pub fn few_wanted(&self) -> Option<Shards> {
+        self.watcher.coverage.lock().few_wanted()
+    }
+
     /// What it has seen since the last call.
     pub fn take_appended(&self) -> Appended {
         std::mem::take(&mut self.started().appended.lock())
@@ -165,14 +173,13 @@ impl SharedWatch {
 }
 
 impl Watcher {
-    /// A watch ends as soon as requests turn to another member, which is the first sign of trouble.
     async fn run(self: Arc<Self>) {
         let mut preferred = self.etcd.members.preferred();
         loop {
             let (member, next_at) = (*preferred.borrow_and_update(), Instant::now() + WATCH_GAP);
             tokio::select! {
                 Err(fault) = self.watch(member) => tracing::debug!(%fault, "a watch on etcd ended"),
-                _ = preferred.changed() => {}
+                () = has_fallen_from_favour(member, &mut preferred, &self.heard_at) => {}
             }
             self.set_level(false);
             self.coverage.lock().forget_watch();
@@ -385,6 +392,27 @@ impl Watcher {
     }
 }
 
+/// Ends when a watch should leave its member: requests have turned to another, and either stay there or it has fallen silent.
+///
+/// Requests also turn away for a moment whenever etcd is slow. A new watch makes every open store read its head again,
+/// so relays that followed each such turn would keep etcd slow.
+async fn has_fallen_from_favour(
+    member: usize,
+    preferred: &mut watch::Receiver<usize>,
+    heard_at: &Mutex<Instant>,
+) {
+    while preferred.wait_for(|it| *it != member).await.is_ok() {
+        let settled_at = Instant::now() + TURNED_FOR_GOOD_AFTER;
+        while *preferred.borrow_and_update() != member {
+            let leave_at = settled_at.min(*heard_at.lock() + SILENT_AFTER_A_TURN);
+            if Instant::now() >= leave_at {
+                return;
+            }
+            let _ = timeout_at(leave_at, preferred.changed()).await;
+        }
+    }
+}
+
 fn puts_under_a_prefix() -> WatchOptions {
     (WatchOptions::new().with_prefix()).with_filters([WatchFilterType::NoDelete])
 }
@@ -424,5 +452,40 @@ impl Drop for Subscription {
         if !others.is_empty() {
             all.insert(self.store, others);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    /// When a watch on member 0 leaves it, in milliseconds. Requests go elsewhere during `turned`, and the member is heard
+    /// until `silent_from`.
+    async fn leaves_at(turned: std::ops::Range<u64>, silent_from: u64) -> Option<u128> {
+        let (began, (prefer, mut preferred)) = (Instant::now(), watch::channel(0));
+        let heard_at = Mutex::new(began);
+        let world = async {
+            for ms in (0..10_000).step_by(100) {
+                if ms <= silent_from {
+                    *heard_at.lock() = Instant::now();
+                }
+                prefer.send_replace(turned.contains(&ms).into());
+                sleep(Duration::from_millis(100)).await;
+            }
+        };
+        tokio::select! {
+            () = world => None,
+            () = has_fallen_from_favour(0, &mut preferred, &heard_at) => Some(began.elapsed().as_millis()),
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_watch_outlasts_a_brief_turn_to_another_member_and_not_a_silent_or_a_lasting_one() {
+        assert_eq!(leaves_at(1_000..1_500, u64::MAX).await, None);
+        assert_eq!(leaves_at(1_700..u64::MAX, 1_000).await, Some(1_700));
+        assert_eq!(leaves_at(1_200..u64::MAX, 1_000).await, Some(1_500));
+        assert_eq!(leaves_at(1_000..u64::MAX, u64::MAX).await, Some(6_000));
     }
 }
