@@ -72,7 +72,7 @@ impl LogFollower {
             tracing::debug!(store = %self.log.id, %error, "following the log again");
             let silence = self.log.context.host().now() - self.in_touch;
             if silence >= OUT_OF_TOUCH {
-                self.log.dismiss();
+                self.log.lose_touch();
             }
             if !matches!(self.log.note(error), Unserved::Closed) {
                 self.log
@@ -307,6 +307,10 @@ impl LogFollower {
                 .snapshot_bytes
                 .max(2 * self.snapshot_bytes)
         {
+            return;
+        }
+        // Dozens of relays follow a large store, and would all encode it and wait for the archive at the same moment.
+        if !log.context.router().is_home_of(log.id) {
             return;
         }
         let (at, snapshot) = (log.head().position, log.view().state.snapshot());

@@ -18,7 +18,7 @@ mod trimmed;
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -102,6 +102,8 @@ pub(crate) struct StoreLog {
     progress: watch::Sender<Progress>,
     /// The same as in the progress, for the sessions, which must not be woken as the log grows.
     is_serving: watch::Sender<bool>,
+    /// From [`Self::dismiss`] until it serves again.
+    is_dismissed: AtomicBool,
     needs_beats: Notify,
     alarm: std::sync::OnceLock<Alarm>,
 }
@@ -131,6 +133,7 @@ impl StoreLog {
             reported_at: Mutex::default(),
             progress: watch::Sender::new(progress),
             is_serving: watch::Sender::new(true),
+            is_dismissed: false.into(),
             needs_beats: Notify::new(),
             alarm: Default::default(),
         }
@@ -199,7 +202,7 @@ impl StoreLog {
         loop {
             self.context.router().until_out_of_touch(self.id).await;
             if self.progress().is_serving {
-                self.dismiss();
+                self.lose_touch();
             }
             let pause = self.context.limits().beat() / 2;
             self.context.host().sleep(pause).await;
@@ -286,6 +289,19 @@ impl StoreLog {
 
     /// Sends every session away.
     pub fn dismiss(&self) {
+        self.is_dismissed.store(true, Ordering::Relaxed);
+        self.lose_touch();
+    }
+
+    /// Whether it has stopped serving for a reason that may pass in a moment, and that other relays may share.
+    pub fn has_only_lost_touch(&self) -> bool {
+        !self.is_dismissed.load(Ordering::Relaxed)
+            && !self.context.is_draining()
+            && self.alarm.get().is_none()
+    }
+
+    /// Sends the live sessions away. Devices that rest stay for a while.
+    fn lose_touch(&self) {
         self.progress.send_modify(|progress| {
             progress.is_serving = false;
             self.is_serving.send_replace(false);
@@ -311,6 +327,7 @@ impl StoreLog {
                 at,
                 is_serving,
             };
+            self.is_dismissed.fetch_and(!is_serving, Ordering::Relaxed);
             self.is_serving
                 .send_if_modified(|was| std::mem::replace(was, is_serving) != is_serving);
         });

@@ -3,7 +3,7 @@
 //! Such a device takes no part in the fan-out, so the store's traffic costs it and the relay
 //! nothing. Its task runs only for a slow heartbeat, or when its user loses access to something.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use circlestore_protocol::{
@@ -18,6 +18,9 @@ use crate::{host::millis, metrics::Counted, store::Store};
 
 /// More than the probes that can have been on their way when the session ended.
 const LATE_ACKNOWLEDGEMENTS: u32 = 256;
+
+/// A relay that is out of touch keeps a resting device for this long at least, and for four times as long at most.
+const OUTAGE_BORNE: Duration = Duration::from_secs(10);
 
 pub(super) struct RestingDevice {
     store: Arc<Store>,
@@ -51,8 +54,14 @@ impl RestingDevice {
         let heartbeat = context.limits().resting_heartbeat();
         let (mut heartbeat_at, mut is_told) = (context.host().now(), false);
         let mut late = LATE_ACKNOWLEDGEMENTS;
+        let mut leave_at = None;
         loop {
-            if !log.progress().is_serving {
+            let now = context.host().now();
+            if log.progress().is_serving {
+                leave_at = None;
+            } else if !log.has_only_lost_touch()
+                || now >= *leave_at.get_or_insert(now + self.patience())
+            {
                 return Err(CloseReason::Unavailable.into());
             }
             if context.host().now() >= heartbeat_at {
@@ -81,13 +90,21 @@ impl RestingDevice {
                 }
                 () = place.lost() => return Err(CloseReason::Unavailable.into()),
                 _ = removals.changed() => {}
-                () = context.host().sleep_until(heartbeat_at) => {}
+                () = context.host().sleep_until(heartbeat_at.min(leave_at.unwrap_or(heartbeat_at))) => {}
             }
         }
     }
 
     pub fn into_store(self) -> Arc<Store> {
         self.store
+    }
+
+    /// How long it stays on a relay that is out of touch.
+    ///
+    /// When an engine is slow, every relay is out of touch at once. Four devices in five are resting and lose nothing by waiting,
+    /// while their handshakes would keep the others from getting back. Each waits for a time of its own.
+    fn patience(&self) -> Duration {
+        OUTAGE_BORNE + OUTAGE_BORNE * 3 * u32::from(self.device.0[0]) / 255
     }
 
     fn user(&self) -> Option<UserId> {

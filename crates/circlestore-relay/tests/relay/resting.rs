@@ -163,6 +163,26 @@ fn a_relay_that_can_no_longer_see_removals_sends_it_elsewhere() {
     let bob = world.user();
     rest(&mut world, bob);
     world.engine.set_unreachable(true);
-    world.pass(11_000);
+    world.pass(51_000);
     assert_eq!(world.answer(bob), bye(CloseReason::Unavailable));
+}
+
+#[test]
+fn it_stays_through_a_short_outage_and_is_still_told_of_its_removal() {
+    let (mut world, bob, cy, circle) = World::with_circle(Limits::default());
+    rest(&mut world, cy);
+    world.engine.set_unreachable(true);
+    world.pass(11_000);
+    world.read(bob);
+    assert!(
+        world[bob]
+            .inbox
+            .contains(&ToDevice::Bye(CloseReason::Unavailable))
+    );
+    world.engine.set_unreachable(false);
+    world.pass(60_000);
+    assert_eq!(world.answer(cy), None);
+    world.reconnect(bob);
+    world.remove(bob, circle, cy);
+    assert_eq!(world.answer(cy), Some(ToDevice::AccessEnded));
 }
