@@ -32,6 +32,7 @@ mod engine;
 mod etcd;
 mod fault;
 mod format;
+mod large_stores;
 mod metrics;
 mod mirroring;
 mod placement;

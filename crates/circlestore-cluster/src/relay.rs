@@ -18,6 +18,7 @@ use crate::{
     ClusterStorage, Clustered, JoinClusterError, Peering, archive_reach,
     conversion::convert_when_ready,
     engine::OpenLogs,
+    large_stores,
     mirroring::{self, Mirroring},
     sequencing::{ByLease, LeaseHolder, PeerServer},
     steering::Steering,
@@ -106,6 +107,7 @@ impl ClusteredRelay {
         tasks.spawn(server.run(port));
         tasks.spawn(heeding_losses);
         tasks.spawn(steering.clone().run(hub.clone(), relay.visitors().clone()));
+        tasks.spawn(large_stores::keep_open(holder.clone(), hub.clone()));
         tasks.spawn(logs.clone().note_storage_for_files());
         tasks.spawn(engine.clone().keep_copying_restrictions());
         tasks.spawn(archive_reach::compare(logs.clone(), holder.clone()));

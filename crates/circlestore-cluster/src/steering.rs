@@ -14,7 +14,7 @@ use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep};
 
 use crate::{
-    placement::{Address, HOMES, Placement, Roll, Seat, width_for},
+    placement::{Address, HOMES, Placement, Roll, Seat, span_zones, width_for},
     sequencing::LeaseHolder,
     shard::Shard,
 };
@@ -55,11 +55,12 @@ impl Steering {
     pub fn directions(
         &self,
         inquiry: Inquiry,
+        fellows: usize,
         has_dialled: &dyn Fn(&str) -> bool,
     ) -> Option<Directions> {
         self.with_outlook(|outlook| {
             let url = outlook.roll.profiles.get(outlook.own)?.url.as_ref()?;
-            (self.is_url_given || has_dialled(url)).then(|| outlook.on_arrival(inquiry))
+            (self.is_url_given || has_dialled(url)).then(|| outlook.on_arrival(inquiry, fellows))
         })
     }
 
@@ -159,10 +160,27 @@ fn urls<'a>(seats: impl IntoIterator<Item = &'a Seat>, most: usize) -> Vec<Strin
 }
 
 impl Outlook<'_> {
-    fn on_arrival(&self, inquiry: Inquiry) -> Directions {
-        let (mut homes, others) = self.placement.homes(inquiry.store);
+    /// As [`Placement::homes`], without those that have yet to open a large store, unless none has it open.
+    fn homes(&self, store: StoreId) -> (Vec<&Seat>, Vec<&Seat>) {
+        let (mut homes, others) = self.placement.homes(store);
+        let is_ready = |it: &&Seat| {
+            let lease = self.roll.leases.get(&it.address);
+            lease.is_some_and(|lease| !lease.declined.contains(&store))
+        };
+        if self.placement.is_large(store) && homes.iter().any(is_ready) {
+            homes.retain(is_ready);
+        }
+        (homes, others)
+    }
+
+    fn on_arrival(&self, inquiry: Inquiry, fellows: usize) -> Directions {
+        let (mut homes, others) = self.homes(inquiry.store);
         let place = homes.iter().position(|it| it.address == *self.own);
-        let should_leave = !inquiry.stays && (place.is_none() || self.roll.is_pressed(self.own));
+        // Devices are given only a few relays, and a large store's would all stay on those of them that are its homes.
+        let has_its_share = (self.placement.share_of_a_home(inquiry.store, homes.len()))
+            .is_some_and(|share| fellows > share + share / 4);
+        let should_leave =
+            !inquiry.stays && (place.is_none() || has_its_share || self.roll.is_pressed(self.own));
         if let Some(away) = should_leave
             .then(|| self.away(inquiry.store, None))
             .flatten()
@@ -171,10 +189,19 @@ impl Outlook<'_> {
         }
         // The device comes back here next time, and goes to the next home if this one fails.
         homes.rotate_left(place.unwrap_or_default());
-        let (homes, others) = match others.is_empty() {
-            true => (Vec::new(), homes),
+        if self.placement.is_large(inquiry.store)
+            && let Some((_, fallbacks)) = homes.split_first_mut()
+        {
+            fallbacks.shuffle(&mut rand::rng());
+        }
+        // A device waits for each silent relay in turn, so the next must not be lost with this one's zone.
+        span_zones(&mut homes);
+        // In a cluster of three, a device's own list is as good as any.
+        let (mut homes, mut others) = match self.placement.seats().len() <= HOMES {
+            true => (Vec::new(), [homes, others].concat()),
             false => (homes, others),
         };
+        others.extend(homes.drain(homes.len().min(HOMES)..));
         Directions {
             is_sent_away: false,
             homes: urls(homes, HOMES),
@@ -184,7 +211,7 @@ impl Outlook<'_> {
 
     /// Directions to a store's other homes, beginning with `first`. There are none if no home could take the device.
     fn away(&self, store: StoreId, first: Option<&Address>) -> Option<Directions> {
-        let (mut homes, mut others) = self.placement.homes(store);
+        let (mut homes, mut others) = self.homes(store);
         homes.retain(|it| it.address != *self.own && !self.roll.is_pressed(&it.address));
         others.retain(|it| it.address != *self.own);
         if self.placement.is_large(store) {
@@ -229,8 +256,7 @@ impl Outlook<'_> {
             if left == 0 || !visit.is_directed || visit.age < may_stay_for {
                 return None;
             }
-            let homes = (homes_of.entry(visit.store))
-                .or_insert_with(|| self.placement.homes(visit.store).0);
+            let homes = (homes_of.entry(visit.store)).or_insert_with(|| self.homes(visit.store).0);
             let mut first = None;
             if homes.iter().any(|it| it.address == *self.own) {
                 let has_room = |it: &&&Seat| allowances.get(&it.address).is_some_and(|it| *it > 0);
@@ -242,5 +268,83 @@ impl Outlook<'_> {
             left -= 1;
             Some(Some(directions))
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::placement::tests::roll;
+
+    const STORE: StoreId = StoreId([0; 16]);
+
+    /// Sixty relays in three zones, all of which are homes of a store with 65,000 devices.
+    fn cluster() -> (Roll, Placement) {
+        let mut roll = roll(60, &["a", "b", "c"]);
+        let profile = Arc::make_mut(roll.profiles.get_mut("0").unwrap());
+        profile.widths.insert(STORE, width_for(65_000).unwrap());
+        let placement = Placement::of(&roll);
+        (roll, placement)
+    }
+
+    fn arrive((roll, placement): &(Roll, Placement), own: &Address, fellows: usize) -> Directions {
+        let outlook = Outlook {
+            own,
+            placement,
+            roll,
+        };
+        let (store, stays) = (STORE, false);
+        outlook.on_arrival(Inquiry { store, stays }, fellows)
+    }
+
+    fn relay_at(url: &str) -> Address {
+        url.trim_start_matches("wss://").into()
+    }
+
+    #[test]
+    fn a_device_of_a_large_store_is_told_of_a_home_in_each_zone() {
+        let cluster = cluster();
+        for own in cluster.0.leases.keys() {
+            let homes = arrive(&cluster, own, 0).homes;
+            let zone = |url: &String| &cluster.0.profiles[&relay_at(url)].zone;
+            assert_eq!(BTreeSet::from_iter(homes.iter().map(zone)).len(), 3);
+            assert_eq!(relay_at(&homes[0]), *own);
+        }
+    }
+
+    #[test]
+    fn no_device_is_sent_to_a_home_that_is_still_opening_its_large_store() {
+        let mut cluster = cluster();
+        let ready = ["1", "2", "3"].map(Address::from);
+        for (relay, lease) in &mut cluster.0.leases {
+            lease
+                .declined
+                .extend((!ready.contains(relay)).then_some(STORE));
+        }
+        for own in cluster.0.leases.keys() {
+            let directions = arrive(&cluster, own, 0);
+            assert_eq!(directions.is_sent_away, !ready.contains(own));
+            let homes = BTreeSet::from_iter(directions.homes.iter().map(|it| relay_at(it)));
+            assert_eq!(homes, ready.clone().into());
+        }
+    }
+
+    #[test]
+    fn a_large_stores_devices_do_not_all_stay_on_the_one_relay_that_they_were_given() {
+        let (cluster, mut present) = (cluster(), BTreeMap::<Address, usize>::new());
+        for _ in 0..65_000 {
+            let mut relay = Address::from("7");
+            loop {
+                let directions =
+                    arrive(&cluster, &relay, *present.entry(relay.clone()).or_default());
+                if !directions.is_sent_away {
+                    break *present.get_mut(&relay).unwrap() += 1;
+                }
+                relay = relay_at(&directions.homes[0]);
+            }
+        }
+        assert!(present.values().all(|it| *it < 1_400), "{present:?}");
     }
 }

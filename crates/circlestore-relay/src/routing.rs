@@ -139,8 +139,14 @@ pub trait Router: Send + Sync + 'static {
         true
     }
 
-    /// What to tell a device that asks as it connects. `has_dialled` says whether its request names a URL's host and port.
-    fn directions(&self, _: Inquiry, _has_dialled: &dyn Fn(&str) -> bool) -> Option<Directions> {
+    /// What to tell a device that asks as it connects. `has_dialled` says whether its request names a URL's host and port,
+    /// and `fellows` is how many of the connections here have asked about the same store.
+    fn directions(
+        &self,
+        _: Inquiry,
+        _fellows: usize,
+        _has_dialled: &dyn Fn(&str) -> bool,
+    ) -> Option<Directions> {
         None
     }
 

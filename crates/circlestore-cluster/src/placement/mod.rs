@@ -8,7 +8,7 @@
 
 mod roll;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
@@ -97,16 +97,8 @@ impl Placement {
     /// Every relay, in the order in which a shard prefers them. Its homes are in as many zones as there are.
     pub fn order(&self, shard: Shard) -> Vec<&Seat> {
         let mut order = Vec::from_iter(&self.seats);
-        order.sort_unstable_by_key(|it| Reverse((it.fitness, shard.score(it.seed))));
-        for place in 1..order.len().min(HOMES) {
-            let (taken, rest) = order.split_at_mut(place);
-            let is_elsewhere =
-                |it: &&Seat| it.zone.is_some() && taken.iter().all(|home| home.zone != it.zone);
-            let mut as_fit = rest.iter().take_while(|it| it.fitness == rest[0].fitness);
-            if let Some(index) = as_fit.position(is_elsewhere) {
-                rest[..=index].rotate_right(1);
-            }
-        }
+        order.sort_by_cached_key(|it| Reverse((it.fitness, shard.score(it.seed))));
+        span_zones(&mut order);
         order
     }
 
@@ -122,6 +114,15 @@ impl Placement {
     /// Whether a store's devices are spread over its homes. Otherwise they gather on the first.
     pub fn is_large(&self, store: StoreId) -> bool {
         self.widths.contains_key(&store)
+    }
+
+    pub fn large_stores(&self) -> impl Iterator<Item = StoreId> {
+        self.widths.keys().copied()
+    }
+
+    /// The most devices that a large store can have for each of its so many homes.
+    pub fn share_of_a_home(&self, store: StoreId, homes: usize) -> Option<usize> {
+        (self.widths.get(&store)?.saturating_mul(DEVICES_A_HOME)).checked_div(homes)
     }
 
     /// Whether a relay is among the first `places` for a shard.
@@ -149,6 +150,19 @@ impl Placement {
         let best = (homes.iter().filter(is_willing))
             .min_by_key(|it| Reverse((it.fitness, it.is_settled, it.is_beside_leader)));
         Some(&best.or_else(|| others.iter().find(is_willing))?.address)
+    }
+}
+
+/// Brings relays forward so that the first three are in as many zones as there are. The very first stays.
+pub(crate) fn span_zones(order: &mut [&Seat]) {
+    for place in 1..order.len().min(HOMES) {
+        let (taken, rest) = order.split_at_mut(place);
+        let is_elsewhere =
+            |it: &&Seat| it.zone.is_some() && taken.iter().all(|home| home.zone != it.zone);
+        let mut as_fit = rest.iter().take_while(|it| it.fitness == rest[0].fitness);
+        if let Some(index) = as_fit.position(is_elsewhere) {
+            rest[..=index].rotate_right(1);
+        }
     }
 }
 

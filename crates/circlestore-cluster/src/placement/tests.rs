@@ -7,7 +7,7 @@ fn stores() -> impl Iterator<Item = StoreId> {
 }
 
 /// The relays are called "0", "1" and so on, and take turns in the zones.
-fn roll(relays: usize, zones: &[&str]) -> Roll {
+pub(crate) fn roll(relays: usize, zones: &[&str]) -> Roll {
     let mut roll = Roll::default();
     for number in 0..relays {
         let lease = Lease {
@@ -20,6 +20,7 @@ fn roll(relays: usize, zones: &[&str]) -> Roll {
         let profile = Profile {
             is_beside_leader: zone.as_deref() == Some("leader's"),
             zone,
+            url: Some(format!("wss://{number}")),
             ..Profile::default()
         };
         roll.leases.insert(number.to_string(), lease);

@@ -86,9 +86,10 @@ impl Router for ByLease {
     fn directions(
         &self,
         inquiry: Inquiry,
+        fellows: usize,
         has_dialled: &dyn Fn(&str) -> bool,
     ) -> Option<Directions> {
-        self.steering.directions(inquiry, has_dialled)
+        self.steering.directions(inquiry, fellows, has_dialled)
     }
 
     fn until_out_of_touch(&self, store: StoreId) -> BoxFuture<'_, ()> {

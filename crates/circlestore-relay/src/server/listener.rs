@@ -191,9 +191,9 @@ impl Listener {
             let (context, mut inquiry) = (self.hub.context(), None);
             let (mut strangers_message, mut is_sent_away) = (None, false);
             if let Some(asked) = request.inquiry
-                && let Some(directions) = context
-                    .router()
-                    .directions(asked, &|it| request.name.is_that_of(it))
+                && let fellows = self.visitors.inquirers(asked.store)
+                && let Some(directions) =
+                    (context.router()).directions(asked, fellows, &|it| request.name.is_that_of(it))
             {
                 (inquiry, is_sent_away) = (Some(asked), directions.is_sent_away);
                 context.metrics().redirected.inc_by(is_sent_away.into());

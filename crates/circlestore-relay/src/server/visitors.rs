@@ -25,6 +25,8 @@ pub struct Visitors {
 struct Register {
     arrivals: u64,
     present: BTreeMap<u64, Visitor>,
+    /// How many of those have asked about each store.
+    inquirers: BTreeMap<StoreId, usize>,
 }
 
 struct Visitor {
@@ -80,12 +82,20 @@ impl Visitors {
         all.arrivals += 1;
         let arrival = all.arrivals;
         all.present.insert(arrival, visitor);
+        if let Some(inquiry) = inquiry {
+            *all.inquirers.entry(inquiry.store).or_default() += 1;
+        }
         (Presence(self, arrival), registration)
     }
 
     /// How many there are.
     pub fn count(&self) -> usize {
         self.all.lock().present.len()
+    }
+
+    /// How many have asked for directions to a store, whether or not they have shown who they are.
+    pub(super) fn inquirers(&self, store: StoreId) -> usize {
+        self.all.lock().inquirers.get(&store).copied().unwrap_or(0)
     }
 
     /// How many there can be.
@@ -152,6 +162,11 @@ impl Presence<'_> {
 
 impl Drop for Presence<'_> {
     fn drop(&mut self) {
-        self.0.all.lock().present.remove(&self.1);
+        let mut all = self.0.all.lock();
+        if let Some(Inquiry { store, .. }) = all.present.remove(&self.1).and_then(|it| it.inquiry)
+            && let Some(count @ 2..) = all.inquirers.remove(&store)
+        {
+            all.inquirers.insert(store, count - 1);
+        }
     }
 }
