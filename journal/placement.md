@@ -46,4 +46,4 @@ On a machine with ten times more work than cores, most stores had a wait of a mi
 - Zones have only unit tests of the ranking. Nothing has run with a delay between zones.
 - The thresholds for a relay that is short of processor were reasoned, and no run has reached them.
 - Three relays were not measured again afterwards.
-- The largest cluster that has run has 24 relays, on one machine.
+- Sixty relays in three zones have since run [on separate machines](six-hundred-thousand-devices.md).
