@@ -27,6 +27,7 @@ A rejected replacement could keep other changes than it was made with, and the p
 Seed 1300703 failed by one of that model's rules, and holds now, although its story has changed too.
 
 **A row that is moved away and back** is another row, with the same label. If the record does not show that a write's author had read the return, the promise check takes the verdict's word for which row she meant.
+A delete that misses its row still applies, so that word was not enough. Where the record shows that her device had not read the return, the model now requires that she missed the row.
 
 **Seeds 0 to 999** ran with the narrower excuses on 2fba23e5, and none failed by one of them. Seeds 47 and 536 failed, as they did without the change.
 The eight seeds that failed at 81ace2fc all held. That proves little, since the stories have changed: `passes_over` still takes any missing key for a withheld one (803782), and `expel` does not ask whether its admin would inherit the circle (800840).

@@ -39,12 +39,14 @@ ANSWERS: dict[str, tuple[int, object]] = {
 class DefaultStore:
     """Ada and Ben are its admins. Cleo manages its one circle."""
 
+    schema = SCHEMA
+
     def __init__(self, run: "Run", dice: random.Random, phone: type["Phone"]) -> None:
         self.run, self.dice, self.wire = run, dice, Wire(run.servers.relays)
         self.new_phone = lambda user: phone(run, user, self.wire, False)
         self.ada = ada = self.new_phone("ada")
         # Several stores are founded at once, so each has its own file.
-        (schema := run.root / f"{ada.name}.sql").write_text(SCHEMA)
+        (schema := run.root / f"{ada.name}.sql").write_text(self.schema)
         reply = ada.insist("init", "--relay", ",".join(self.wire.urls), "--schema", schema, "--user", "ada")
         assert "store" in reply, reply
         self.ben, self.cleo = self.enrol("ben"), self.enrol("cleo")

@@ -14,12 +14,13 @@ import defaults
 import feeds
 import files
 import hosting
+import old_apps
 from keys import NEVER_PASSED, Place
 from loss import Loss
 from model import CODES, ONTO_PRESENT_ROWS, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
 from undos import Undos, UnknownRows, rows_written
 
-ANSWERS = defaults.ANSWERS | hosting.ANSWERS
+ANSWERS = defaults.ANSWERS | hosting.ANSWERS | old_apps.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
