@@ -129,6 +129,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |
 | [Where the time goes when an app opens](opening-timelines.md) | current |
+| [Handing over the writes of someone who has been shut out](handing-over.md) | current |
 | [Files that last, and reach only their readers](files-that-last.md) | current |
 
 ## Relays and clusters

@@ -265,6 +265,18 @@ pub enum Command {
         id: String,
         reached: Milestone,
     },
+    AcceptHandover {
+        id: String,
+    },
+    DismissHandover {
+        id: String,
+    },
+    ForbidHandovers {
+        #[serde(default)]
+        users: Vec<String>,
+        #[serde(default)]
+        devices: Vec<String>,
+    },
     Retry {
         id: String,
     },

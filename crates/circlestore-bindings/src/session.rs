@@ -218,7 +218,7 @@ impl AppSession {
             Command::Dismiss { .. }
             | Command::DismissVoidedRows { .. }
             | Command::DropFeed { .. } => Reply::Flag(serde_json::from_slice(&note).ok()?),
-            Command::DeclareLocal { .. } => Reply::Nothing,
+            Command::DeclareLocal { .. } | Command::ForbidHandovers { .. } => Reply::Nothing,
             Command::CreateCircle { .. } => {
                 Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
             }
@@ -485,6 +485,19 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         #[cfg(feature = "native")]
         Command::Export { file } => Reply::Position(device.export(&file)?.0),
         Command::ExportBytes => Reply::Bytes(export_in_memory(device)?),
+        Command::AcceptHandover { id } => device.accept_handover(parse(&id)?)?.into(),
+        Command::DismissHandover { id } => device.dismiss_handover(parse(&id)?)?.into(),
+        Command::ForbidHandovers { users, devices } => {
+            let find = |it: &String| {
+                device
+                    .find_user(it)
+                    .or_else(|_| device.find_former_user(it))
+            };
+            let users = users.iter().map(find).collect::<Result<Vec<_>, _>>()?;
+            let devices = devices.iter().map(|id| parse(id));
+            let devices = devices.collect::<Result<Vec<_>, _>>()?;
+            (device.forbid_handovers(&users, &devices)).map(|()| Reply::Nothing)?
+        }
         Command::Retry { id } => device.retry(parse(&id)?)?.into(),
         Command::Dismiss { id } => Reply::Flag(device.dismiss(parse(&id)?)?),
         Command::Execute { .. }

@@ -136,6 +136,9 @@ pub enum Command {
         /// Erase even the last keys of a circle, and do not only suspend them; where consent is required, that takes a second admin
         #[arg(long)]
         destroy: bool,
+        /// Take none of their unsent writes as hand-overs, as for a stolen phone
+        #[arg(long)]
+        no_handovers: bool,
     },
     /// Take back a suspension, or a revocation or a removal that `consent list` still shows
     Reinstate {
@@ -231,6 +234,9 @@ pub enum Command {
     /// Work with one row
     #[command(subcommand)]
     Row(conflicts::RowCommand),
+    /// List, accept or dismiss the writes that removed members and revoked devices could not send
+    #[command(subcommand)]
+    Handover(crate::handover::HandoverCommand),
     /// Make a rejected write again, once you have the right back
     Retry {
         /// The write, as `outbox` lists it

@@ -19,6 +19,7 @@ mod feed;
 mod file;
 mod folder;
 mod follow;
+mod handover;
 mod input;
 mod inspect;
 mod keeper;
@@ -185,7 +186,15 @@ fn run(
             devices,
             keep,
             destroy,
-        } => membership::revoke(&folder.open()?, &users, &devices, &keep, destroy, output),
+            no_handovers,
+        } => membership::revoke(
+            &folder.open()?,
+            &users,
+            &devices,
+            &keep,
+            (destroy, no_handovers),
+            output,
+        ),
         Command::Reinstate { proposal } => {
             administration::reinstate(&folder.open()?, proposal, output)
         }
@@ -238,6 +247,7 @@ fn run(
         Command::Conflicts { command } => conflicts::run(&folder.open()?, command, output),
         Command::Undo(which) => conflicts::undo(&folder.open()?, which, output),
         Command::Row(command) => conflicts::move_row(&folder.open()?, command, output),
+        Command::Handover(command) => handover::run(&folder.open()?, command, output),
         Command::Retry { id } => status::retry(&folder.open()?, id, output),
         Command::Dismiss { ids, all } => status::dismiss(&folder.open()?, ids, all, output),
     }

@@ -169,7 +169,7 @@ pub fn revoke(
     users: &[String],
     devices: &[DeviceId],
     keep: &[DeviceId],
-    destroy: bool,
+    (destroy, no_handovers): (bool, bool),
     output: Output,
 ) -> Result<()> {
     // Someone who has no device left may still have a replacement code.
@@ -179,6 +179,9 @@ pub fn revoke(
     };
     let users = users.iter().map(find).collect::<Result<Vec<_>, _>>()?;
     let id = device.revoke_with(&users, devices, keep, Allow { destroy })?;
+    if no_handovers {
+        device.forbid_handovers(&users, devices)?;
+    }
     let whom = [(users.len(), "user"), (devices.len(), "device")]
         .into_iter()
         .filter(|(count, _)| *count > 0);

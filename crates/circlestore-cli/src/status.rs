@@ -100,7 +100,7 @@ fn audience_table(status: &Status, names: &Names) -> comfy_table::Table {
 }
 
 pub fn outbox(device: &Device, all: bool, output: Output) -> Result<()> {
-    let sql = "SELECT id, kind, state, error, content FROM circlestore_outbox WHERE ? OR state != 'applied'";
+    let sql = "SELECT id, kind, state, error, handover, content FROM circlestore_outbox WHERE ? OR state != 'applied'";
     list_with_content("items", device.query(sql, &[all.into()])?, output)
 }
 
@@ -121,7 +121,7 @@ pub fn conflicts(device: &Device, output: Output) -> Result<()> {
 }
 
 /// The last column holds JSON, which a script gets as a value and a person gets cut short.
-fn list_with_content(name: &str, mut rows: ResultSet, output: Output) -> Result<()> {
+pub fn list_with_content(name: &str, mut rows: ResultSet, output: Output) -> Result<()> {
     if output.json {
         let mut items = objects(&rows);
         for content in items

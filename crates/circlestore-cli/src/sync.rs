@@ -25,6 +25,8 @@ struct Account {
     lost: ResultSet,
     rejected: ResultSet,
     unknown: ResultSet,
+    /// How many of the rejected writes a relay has saved as hand-overs.
+    handed_over: Value,
     /// The circles whose last members this device's revocations took.
     emptied: Vec<Audience>,
     /// The devices and codes that its revocations have only suspended.
@@ -50,6 +52,13 @@ pub fn run(device: &Device, timeout: Option<Duration>, output: Output) -> Result
     for row in device.query(waiting, &[])?.rows.iter().take(LISTED) {
         output.hint(format_args!("{} has new keys, and is waiting until an admin or a circle's manager runs `circlestore circle confirm`.", printable(row[0].as_text().unwrap_or_default())));
     }
+    let handovers = "SELECT count(*) FROM circlestore_handovers";
+    if let Ok(Value::Integer(count @ 1..)) = device.query(handovers, &[]).map(single) {
+        let count = counted(count as usize, "hand-over");
+        output.hint(format_args!(
+            "{count} to accept or dismiss; `circlestore handover list` has the content."
+        ));
+    }
     Ok(())
 }
 
@@ -70,6 +79,8 @@ impl Account {
         names.learn(device)?;
 
         let ended = "SELECT id, kind, error FROM circlestore_outbox WHERE seq >= ? AND state = ?";
+        let handed_over =
+            "SELECT count(*) FROM circlestore_outbox WHERE seq >= ? AND handover = 'saved'";
         let conflicts = "SELECT count(*) FROM circlestore_conflicts
                          WHERE audience IN (SELECT id FROM circlestore_audiences) AND position > ?";
         let new_conflicts = single(device.query(conflicts, &[(before.position.0 as i64).into()])?);
@@ -97,6 +108,7 @@ impl Account {
                 .iter()
                 .filter_map(|row| row[0].as_text()?.parse().ok())
                 .collect(),
+            handed_over: single(device.query(handed_over, std::slice::from_ref(&first))?),
             lost: device.query(ended, &[first.clone(), "lost".into()])?,
             unknown: device.query(ended, &[first.clone(), "unknown".into()])?,
             rejected: device.query(ended, &[first, "rejected".into()])?,
@@ -162,6 +174,15 @@ impl Account {
                     items.len() - LISTED
                 ));
             }
+        }
+        if let Value::Integer(count @ 1..) = self.handed_over {
+            let (word, writes) = (
+                style("Handed over:").green().bold(),
+                counted(count as usize, "write"),
+            );
+            lines.push(format!(
+                "{word} {writes}, for a manager or an admin to accept."
+            ));
         }
         if self.new_conflicts > 0 {
             let rows = counted(self.new_conflicts, "row");

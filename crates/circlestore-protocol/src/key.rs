@@ -32,6 +32,8 @@ pub enum SealPurpose {
     Chunk,
     /// Lost writes in a [handover](crate::WriteKind::Handover), and its label.
     Handover,
+    /// The content of a [parcel](crate::handover::Parcel), under that parcel's own key.
+    Parcel,
 }
 
 /// Bytes sealed with ChaCha20-Poly1305.
@@ -152,7 +154,8 @@ impl AudienceKey {
             SealPurpose::Schema
             | SealPurpose::BackChain
             | SealPurpose::Chunk
-            | SealPurpose::Handover => String::from_utf8(self.open(purpose, sealed)?).ok(),
+            | SealPurpose::Handover
+            | SealPurpose::Parcel => String::from_utf8(self.open(purpose, sealed)?).ok(),
         }
     }
 

@@ -47,6 +47,7 @@ mod extended;
 pub mod file;
 mod flow;
 mod guard;
+pub mod handover;
 mod id;
 mod identity;
 mod key;

@@ -273,6 +273,8 @@ pub enum ToRelay {
     AppSchema(u32),
     /// Asks for `Sightings`. Only an admin may.
     AskSightings,
+    /// A request about a store's hand-overs, in a session or instead of `Hello`. Answered by `Handover`.
+    Handover(StoreId, crate::handover::HandoverRequest),
 }
 
 /// Some of an audience's history.
@@ -595,6 +597,8 @@ pub enum ToDevice {
     Directions(Directions),
     /// The latest sighting of each device that relays have one of. `None` for a user who is no admin.
     Sightings(Option<Vec<crate::Sighting>>),
+    /// Answers `Handover`.
+    Handover(crate::handover::HandoverReply),
 }
 
 /// A change to the store's roster that a relay [asks for](ToDevice::ChangesDue).

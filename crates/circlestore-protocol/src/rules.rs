@@ -188,6 +188,8 @@ rules! {
     parts_tell_of_lost_writes: EIGHT,
     /// Each row has an identity, and a change or a reference reaches only the row whose identity it names. Keys get no more holders.
     rows_have_identities: NINE,
+    /// A part can accept, dismiss or retry a write that has been handed over, which then applies only once.
+    writes_settle_handovers: NINE,
 }
 
 impl Rules {

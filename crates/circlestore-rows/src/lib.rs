@@ -36,18 +36,19 @@ mod quoted_names;
 mod refusal;
 mod rows;
 pub mod schema;
+mod settlement;
 mod short_identities;
 mod state;
 mod sum;
 mod value;
 mod verdict;
 
-pub use capture::AppCounters;
 pub use capture::{
     Amounts, ChangedLater, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm,
     LeftKeys, LooseRow, LooseRows, LostChange, LostChanges, MadeFor, MigratedTables, Overlap,
     Prospect, PuttingBack, RepeatedChanges, Retrier, RetryTerms, Target,
 };
+pub use capture::{AppCounters, HandedWrite, Handing};
 pub use capture::{
     ConflictResolver, Dependencies, Draft, EarlierEdits, FirstRows, GuardRules, InsertedRows,
     LateWrites, LogDescriber, LoggedChange, MissedWrites, Onto, RestorePlanner, RestoreStep,
@@ -67,6 +68,7 @@ pub use part::{
 };
 pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::{Rows, rows_read::RowsRead};
+pub use settlement::{Acceptance, HandoverId, Settlement, Settling};
 pub use state::conflicts::NewConflicts;
 pub use state::deletions::forgetting::Expired;
 pub use state::feed::{
@@ -78,5 +80,6 @@ pub use state::lost::Losses;
 pub use state::originals::Originals;
 
 pub use state::sequences::{MadeAt, Sequences};
+pub use state::settled::Settled;
 pub use value::Value;
 pub use verdict::{Loss, LossDetail, Verdicts};

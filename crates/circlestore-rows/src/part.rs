@@ -119,6 +119,9 @@ pub struct Additions {
     /// and are kept as conflicts too. It travels after all the rest, and only if there are any.
     #[serde(skip)]
     pub missed_copies: Vec<u32>,
+    /// From format 9: the hand-over that it settles. It travels after that, and only if there is one.
+    #[serde(skip)]
+    pub settles: Option<Box<crate::Settlement>>,
 }
 
 // Every part is asked these several times. Comparing with a default would call `memcmp` for each empty list, and
@@ -158,6 +161,7 @@ impl Additions {
             seen,
             after_loss,
             missed_copies,
+            settles,
         } = self;
         expected.is_empty()
             && implied.is_empty()
@@ -168,6 +172,7 @@ impl Additions {
             && seen.is_empty()
             && after_loss.is_empty()
             && missed_copies.is_empty()
+            && settles.is_none()
     }
 }
 
@@ -524,11 +529,14 @@ impl OpenedPart {
             } = &self.terms.additions;
             bytes = pack(bytes, &(handovers, carried_over, seen));
         }
-        if self.tells_of_a_loss() || self.has_missed_copies() {
+        if self.tells_of_a_loss() || self.is_of_format_9() {
             bytes = pack(bytes, &self.terms.additions.after_loss);
         }
-        if self.has_missed_copies() {
+        if self.is_of_format_9() {
             bytes = pack(bytes, &self.terms.additions.missed_copies);
+        }
+        if let Some(settlement) = self.settlement() {
+            bytes = pack(bytes, settlement);
         }
         bytes
     }
@@ -555,7 +563,20 @@ impl OpenedPart {
             || !additions.carried_over.is_empty()
             || !additions.seen.is_empty()
             || self.tells_of_a_loss()
-            || self.has_missed_copies()
+            || self.is_of_format_9()
+    }
+
+    fn is_of_format_9(&self) -> bool {
+        self.has_missed_copies() || self.settlement().is_some()
+    }
+
+    /// The hand-over that it settles, if any.
+    pub fn settlement(&self) -> Option<&crate::Settlement> {
+        self.terms.additions.settles.as_deref()
+    }
+
+    pub(crate) fn acceptance(&self) -> Option<&crate::Acceptance> {
+        self.settlement()?.acceptance()
     }
 
     pub(crate) fn has_missed_copies(&self) -> bool {
@@ -586,7 +607,8 @@ impl OpenedPart {
         let Additions {
             expected, meant, ..
         } = &part.terms.additions;
-        let changes = part.changes.iter().chain(meant.iter().map(|it| &it.0));
+        let overtaken = part.acceptance().into_iter().flat_map(|it| &it.overtaken);
+        let changes = (part.changes.iter().chain(overtaken)).chain(meant.iter().map(|it| &it.0));
         let reads = (part.terms.reads.iter().chain(expected)).chain(meant.iter().map(|it| &it.1));
         let fits = have_narrow_columns(changes, reads) && part.identities.are_short();
         match fits && part.encode() == bytes {
@@ -632,6 +654,9 @@ impl OpenedPart {
         }
         if !bytes.is_empty() {
             part.terms.additions.missed_copies = take(&mut bytes)?;
+        }
+        if !bytes.is_empty() {
+            part.terms.additions.settles = Some(take(&mut bytes)?);
         }
         if bytes.is_empty() {
             Ok(part)
@@ -687,15 +712,15 @@ impl OpenedPart {
         }
     }
 
-    /// The part as it goes out in a withdrawn write. A move that does not happen shows its rows to
-    /// nobody new.
+    /// The part as it goes out in a withdrawn write. A move or an acceptance that does not happen
+    /// shows its rows to nobody new.
     pub fn withdrawn(&self, withdrawn_for: Option<Loss>) -> Self {
-        match self.terms.purpose {
-            WritePurpose::Move => Self {
+        match self.terms.purpose == WritePurpose::Move || self.acceptance().is_some() {
+            true => Self {
                 withdrawn_for,
                 ..self.emptied()
             },
-            _ => Self {
+            false => Self {
                 withdrawn_for,
                 ..self.clone()
             },

@@ -21,6 +21,8 @@
 //! - `handovers` has circles change hands through holds, suspensions, passes, sign-outs and backups, and checks that
 //!   none loses its last key. One seed in eight plays it.
 //! - `old_apps` keeps an app in the first schema through migrations, removals, kills and restores. One seed in twenty plays it.
+//! - `handing_over` has removed, revoked and suspended members hand their writes over, and checks that each applies at
+//!   most once and that none is stranded. One seed in five plays it.
 //! - `tokens` gives every row a token of its own, and checks that no write reaches another row under a reused key.
 //!   It has seeds of its own.
 //! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
@@ -42,6 +44,7 @@ mod deceit;
 mod diary;
 mod existing;
 mod feeding;
+mod handing_over;
 mod handovers;
 mod healing;
 mod kept_content;

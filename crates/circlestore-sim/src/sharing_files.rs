@@ -2,7 +2,7 @@
 //! leave and are removed, writes are rejected and lost, disks fill up, processes crash and the relay goes back to a backup.
 //!
 //! At the end every reader of a row must get its file's exact bytes, with nobody else online. So some copy must have remained
-//! throughout. Nobody may have any of it but its author, and the audiences that the log has given its reference.
+//! throughout. Nobody may have any of it but its author, and the audiences that the log or her hand-over has given its reference.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +15,7 @@ use fastrand::Rng;
 use futures_util::FutureExt;
 
 use crate::{
+    catalog::select,
     diary::Diary,
     stage::{Stage, circles_of},
     violation::{Checked, ensure, violation},
@@ -342,8 +343,15 @@ impl Story {
         let circles = circles_of(&device)?;
         let is_in_view = |it: &Mention| it.audience.circle().is_none_or(|it| circles.contains(&it));
         let is_logged = |it: &Mention| it.write.is_some_and(|id| self.logged.contains(&id));
+        let sql = "SELECT id FROM circlestore_outbox WHERE handover = 'saved'";
+        let handed_over = select::<1>(&self.stage.device(self.files[file].author), sql, &[])?;
+        let is_handed_over = |it: &Mention| {
+            it.write
+                .is_some_and(|id| handed_over.contains(&[id.to_string()]))
+        };
+        let is_given = |it: &Mention| is_logged(it) || is_handed_over(it);
         let may_read = self.files[file].author == player
-            || (self.mentions.iter()).any(|it| it.file == file && is_in_view(it) && is_logged(it));
+            || (self.mentions.iter()).any(|it| it.file == file && is_in_view(it) && is_given(it));
         let reference = self.files[file].reference.clone();
         // Whoever copied a reference may have lost the right to share it before a relay heard of that. She must know.
         // Her own leaving waits for the claim, so it costs her that right only if a restore has lost the claim.

@@ -430,6 +430,24 @@ impl Core {
             .await
     }
 
+    /// Makes a write that `circlestore_handovers` lists, in its author's name. It takes a manager, or an admin for the store.
+    pub async fn accept_handover(&self, id: String) -> Result<String> {
+        self.queue.run(Command::AcceptHandover { id }).await
+    }
+
+    /// Turns a hand-over down for everyone who has it.
+    pub async fn dismiss_handover(&self, id: String) -> Result<String> {
+        self.queue.run(Command::DismissHandover { id }).await
+    }
+
+    /// Has relays take no hand-overs from these users' or these devices while they are revoked. Call it before revoking a stolen phone.
+    #[uniffi::method(default(users = [], devices = []))]
+    pub async fn forbid_handovers(&self, users: Vec<String>, devices: Vec<String>) -> Result<()> {
+        self.queue
+            .run(Command::ForbidHandovers { users, devices })
+            .await
+    }
+
     /// Makes a rejected write again, once this user has the right back. Returns the new write, which takes its place in the outbox.
     pub async fn retry(&self, id: String) -> Result<String> {
         self.queue.run(Command::Retry { id }).await

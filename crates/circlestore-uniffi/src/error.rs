@@ -47,7 +47,7 @@ errors! {
     TableDropped ColumnDropped MissedCopy SchemaChanged TooCostly CannotReplace
     // Why this device refused a statement or a commit.
     NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
-    UnknownCursor
+    UnknownCursor NoSuchHandover CannotAccept
     NoSuchConflict NothingToUndo CannotRestore CannotRetry CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
     // Why an outbox item never entered the log.
     AccessLost UnknownUser Superseded LastAdmin InviteEnded TooManyDevices WouldDestroy

@@ -134,6 +134,14 @@ pub enum Error {
         "the outbox has no item {0}; it was never this device's, or has been dismissed or pruned"
     )]
     UnknownItem(WriteId),
+    #[error(
+        "this device has no hand-over {0}; sync, and look in circlestore_handovers, which lists those that are still open"
+    )]
+    NoSuchHandover(WriteId),
+    #[error(
+        "this hand-over cannot be accepted: {0}. Its content is in circlestore_handovers until it is dismissed"
+    )]
+    CannotAccept(String),
     #[error("the time ran out while {id} was {}; it stays in the outbox, so sync and do not repeat it", state.name())]
     WaitTimeout { id: WriteId, state: ItemState },
     #[error(
@@ -461,6 +469,8 @@ impl Error {
             }
             Self::WrongKindOfCode { .. } | Self::MislabelledCode { .. } => "WrongKindOfCode",
             Self::UnknownItem(_) => "UnknownItem",
+            Self::NoSuchHandover(_) => "NoSuchHandover",
+            Self::CannotAccept(_) => "CannotAccept",
             Self::WaitTimeout { .. } => "WaitTimeout",
             Self::DeviceCopied(_) => "DeviceCopied",
             Self::NoDevice(_) | Self::DeviceReplaced => "NoDevice",

@@ -5,6 +5,8 @@ import { useSyncStatus } from "circlestore/react";
 import { Inbox } from "lucide-react";
 
 import { DoseWarning, IS_HERS_TWICE, IS_SECOND, LOST_DOSE, REPEATED_NOTE } from "./doses";
+import { useKinds } from "./finished";
+import { Handovers, HERS_TO_DECIDE } from "./handovers";
 import { adoptDosage } from "./medication";
 import { Empty } from "./parts";
 import { usePendingPhotos } from "./photo";
@@ -22,7 +24,8 @@ const TAKEN_FROM_HER = "visit AS taken WHERE taken_from = circlestore_user() AND
 export const HER_LOSSES = `(SELECT count(DISTINCT write) FROM circlestore_conflicts
   WHERE ${HERS} AND author = circlestore_user() AND error != 'ParentDeleted')`;
 export const INBOX_SIZE = `(SELECT count(DISTINCT write) FROM circlestore_conflicts WHERE ${HERS})
-  + (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) + (SELECT count(*) FROM ${TAKEN_FROM_HER})`;
+  + (SELECT count(*) FROM circlestore_outbox WHERE ${UNSAVED}) + (SELECT count(*) FROM ${TAKEN_FROM_HER})
+  + (SELECT count(*) FROM ${HERS_TO_DECIDE})`;
 
 const CONFLICTS = `
   SELECT conflicts.*, ${nameOf("author")} AS name, ${LOST_DOSE} AS is_dose, ${IS_SECOND} AS is_second,
@@ -39,6 +42,7 @@ export function Activity() {
   const taken = useRows<{ id: string; carer: string | null; name: string | null; shift: string }>(TAKEN);
   const [inbox] = useRows<{ size: number }>(`SELECT ${INBOX_SIZE} AS size`);
   const outbox = useRows<OutboxItem>("SELECT * FROM circlestore_outbox ORDER BY seq DESC LIMIT 30");
+  const kindOf = useKinds();
   const photos = usePendingPhotos(device) ?? 0;
   const { unsaved, isEvictable } = useSyncStatus(device);
   const writes = [...new Set(conflicts.map((conflict) => conflict.write))];
@@ -48,6 +52,7 @@ export function Activity() {
     <>
       <h1>Inbox</h1>
       <Unsaved />
+      <Handovers />
       {taken.map(({ id, carer, name, shift }) => (
         <article key={id} className="card row conflict" aria-label="Shift taken over">
           <span className="grow">
@@ -88,7 +93,7 @@ export function Activity() {
             {outbox.map((item) => (
               <div key={item.id} className="row">
                 <span className="grow">
-                  {describeItem(item)}
+                  {(item.state === "applied" && kindOf(item.id)) || describeItem(item)}
                   {item.error && <small>{reason(item.error)}</small>}
                 </span>
                 <span className={`chip ${item.state}`}>{STATES[item.state]}</span>

@@ -6,6 +6,7 @@ import { Building2, CalendarDays, Inbox, Package, Users } from "lucide-react";
 import { useEffect, useRef, useState } from "react";
 
 import { Activity, HER_LOSSES, INBOX_SIZE } from "./activity";
+import { useKeptKinds } from "./finished";
 import { Office } from "./office";
 import { Avatar, Progress, shareOf } from "./parts";
 import { usePendingPhotos } from "./photo";
@@ -57,6 +58,7 @@ export function App({ device, setOnline, startOver }: Props) {
   const [counts] = overview.rows;
   const photos = usePendingPhotos(device, `${actions} ${counts?.pending}`);
   useKeptSubjects(device);
+  useKeptKinds(device);
   const loading = useQuery<{ id: string; name: string | null }>(
     device,
     "SELECT id, name FROM circlestore_circles WHERE state = 'reloading'",

@@ -7,6 +7,7 @@ import { createRoot } from "react-dom/client";
 import { App } from "./app";
 import { DRAFTS } from "./draft";
 import { Progress, shareOf } from "./parts";
+import { KINDS_OF_WORK } from "./finished";
 import { SUBJECTS } from "./subjects";
 import { explain } from "./words";
 
@@ -28,7 +29,7 @@ function Start() {
 
   function begin(device: Device) {
     // Calls run in order, so the tables are there before any screen reads them. A phone that is signed out needs none.
-    device.declareLocal(`${DRAFTS}; ${SUBJECTS}`).catch(reportError);
+    device.declareLocal(`${DRAFTS}; ${SUBJECTS}; ${KINDS_OF_WORK}`).catch(reportError);
     setDevice(device);
   }
 

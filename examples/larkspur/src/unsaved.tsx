@@ -12,6 +12,9 @@ import { describeItem, explain, reason, STATES } from "./words";
 /** These stay in the outbox until they are dismissed. */
 export const UNSAVED = "(kind = 'write' AND state IN ('rejected', 'unknown'))";
 
+/** A row of the outbox. */
+type Item = OutboxItem & { handover: "pending" | "saved" | "refused" | null };
+
 const itemsWhere = (condition: string) => `SELECT * FROM circlestore_outbox WHERE ${condition} ORDER BY seq`;
 
 interface Draft {
@@ -43,16 +46,18 @@ function Refused() {
   const teams = useRows<{ id: string }>("SELECT id FROM circlestore_circles");
   const isBack = (item: OutboxItem) => teams.some(({ id }) => item.content.includes(id));
   const discard = (id: string) => confirm(DISCARDING) && attempt(device.dismiss(id));
-  return useRows<OutboxItem>(itemsWhere(UNSAVED)).map((item) => (
+  return useRows<Item>(itemsWhere(UNSAVED)).map((item) => (
     <article key={item.id} className="card list conflict" aria-label="Not saved">
-      <Handover item={item} subject={subjectOf(item.id)} />
+      <Unsent item={item} subject={subjectOf(item.id)} />
       <small>
         {STATES[item.state]}. {item.error && reason(item.error)}{" "}
         {item.error !== "AccessLost"
           ? "Hand it to a colleague on the team."
           : isBack(item)
             ? "You are back on it, so send it again."
-            : "Hand it to a colleague on the team, or send it again once you are back on it."}
+            : item.handover === "saved"
+              ? "It has been handed over to the team, whose manager can add it to the records."
+              : "Hand it to a colleague on the team, or send it again once you are back on it."}
       </small>
       <div className="row">
         <button onClick={() => discard(item.id)}>Discard</button>
@@ -83,7 +88,7 @@ function StrandedDrafts() {
 
 /** The office has revoked this phone, so what it had not sent is on no other. */
 export function SignedOut({ startOver }: { startOver(): Promise<void> }) {
-  const items = useRows<OutboxItem>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
+  const items = useRows<Item>(itemsWhere(`state = 'pending' OR ${UNSAVED}`));
   const drafts = useRows<Draft>(ALL_DRAFTS);
   const subjectOf = useSubjects();
   const line = (text: string, work: string) => [text, subjectOf(work)].filter(Boolean).join(" · ");
@@ -97,9 +102,13 @@ export function SignedOut({ startOver }: { startOver(): Promise<void> }) {
       <p role="alert">The office has signed this phone out.</p>
       {items.length > 0 && (
         <article className="card list conflict" aria-label="Not saved">
-          <strong>These never reached the team. Hand them to a colleague.</strong>
+          <strong>
+            {items.every((item) => item.handover === "saved")
+              ? "These have been handed over, and wait for a manager or the office."
+              : "These never reached the team. Hand them to a colleague."}
+          </strong>
           {items.map((item) => (
-            <Handover key={item.id} item={item} subject={subjectOf(item.id)} />
+            <Unsent key={item.id} item={item} subject={subjectOf(item.id)} />
           ))}
         </article>
       )}
@@ -133,14 +142,14 @@ export function Cleared({ startOver }: { startOver(): Promise<void> }) {
       <strong>This browser has cleared Larkspur's storage, so nothing new can be recorded.</strong>
       {items.length > 0 && <small>Keep this page open and go online, or hand these to a colleague.</small>}
       {items.map((item) => (
-        <Handover key={item.id} item={item} subject={subjectOf(item.id)} />
+        <Unsent key={item.id} item={item} subject={subjectOf(item.id)} />
       ))}
       <button onClick={() => mayStartOver() && attempt(startOver())}>Set this phone up again</button>
     </article>
   );
 }
 
-function Handover({ item, subject }: { item: OutboxItem; subject: string | null }) {
+function Unsent({ item, subject }: { item: OutboxItem; subject: string | null }) {
   const changes: { content: { photo?: string } }[] = item.kind === "write" ? JSON.parse(item.content) : [];
   return (
     <Work

@@ -17,6 +17,7 @@ const REASONS: Record<string, string> = {
   AccessLost: "You had been taken off that care team.",
   NotAMember: "You are not on that care team.",
   NoSuchConflict: "A colleague has already dealt with it.",
+  NoSuchHandover: "A colleague has already dealt with it.",
   NoVerdict: "It was saved, but you left that care team before this phone heard how it went.",
   NotPermitted: "Your role does not allow that.",
   Superseded: "Someone removed that person meanwhile.",
@@ -85,6 +86,11 @@ export function describeItem({ kind, state, content }: OutboxItem): string {
   if (kind !== "write") return KINDS[kind] ?? kind;
   // An applied write no longer has its content.
   if (state === "applied") return "A change to the records";
+  return describeChanges(content);
+}
+
+/** A write's content. */
+export function describeChanges(content: string): string {
   const changes: { table: string; content: object }[] = JSON.parse(content);
   return (
     changes.map((change) => describeChange(change.table, change.content)).join(" · ") || "Cleared a conflict"

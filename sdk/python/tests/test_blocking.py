@@ -156,6 +156,26 @@ class Blocking(RelayCase):
         self.assertEqual(bo.verdict(bo.retry(write)).state, "applied")
         self.assertRaises(CirclestoreError.UnknownItem, bo.retry, write)
 
+    def test_a_removed_members_writes_are_handed_over(self):
+        bo = self.join("Bo", online=False)
+        self.ada.sync()
+        team = self.ada.create_circle("Team")
+        self.ada.saved(self.ada.add_members(team, ["Bo"]))
+        bo.set_online(True)
+        bo.sync()
+        bo.set_online(False)
+        kept, dismissed = (bo.execute("INSERT INTO note VALUES (?, ?, 'Slept well')", [team, it]).write for it in "ab")
+        self.ada.saved(self.ada.remove_members(team, ["Bo"]))
+        bo.set_online(True)
+        bo.sync()
+        self.ada.forbid_handovers(users=["Bo"])
+        self.ada.sync()
+        self.assertEqual(self.ada.query("SELECT id FROM circlestore_handovers"), [{"id": kept}, {"id": dismissed}])
+        self.assertEqual(self.ada.verdict(self.ada.accept_handover(kept)).state, "applied")
+        self.ada.verdict(self.ada.dismiss_handover(dismissed))
+        self.assertEqual(self.ada.query("SELECT id FROM note"), [{"id": "a"}])
+        self.assertRaises(CirclestoreError.NoSuchHandover, self.ada.accept_handover, "0" * 16)
+
     def test_a_delete_is_undone(self):
         self.ada.execute(ADD, ["gloves", 1])
         delete = self.ada.execute("DELETE FROM item").write

@@ -405,6 +405,21 @@ export class Device {
     return this.#awaitItem(id, "verdict", options);
   }
 
+  /** Makes a write that `circlestore_handovers` lists, in its author's name. It takes a manager, or an admin for the store. */
+  acceptHandover(id: string): Promise<string> {
+    return this.#run("acceptHandover", { id });
+  }
+
+  /** Turns a hand-over down for everyone who has it. */
+  dismissHandover(id: string): Promise<string> {
+    return this.#run("dismissHandover", { id });
+  }
+
+  /** Has relays take no hand-overs from these users or devices while they are revoked. Call it before revoking a stolen phone. */
+  async forbidHandovers(whose: { users?: string[]; devices?: string[] }): Promise<void> {
+    await this.#run("forbidHandovers", whose);
+  }
+
   /** Makes a rejected write again, once this user has the right back. The new write takes its place. */
   retry(id: string): Promise<string> {
     return this.#run("retry", { id });

@@ -50,6 +50,8 @@ export type CommitErrorName =
   | "NothingToUndo"
   | "CannotRestore"
   | "CannotRetry"
+  | "NoSuchHandover"
+  | "CannotAccept"
   | "CannotMove"
   | "InvalidSql"
   | "InvalidText"

@@ -446,6 +446,28 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return [error, state, await nameOf(bo.retry(write))];
       }));
 
+    test("a removed member's write is handed over, and a manager accepts or dismisses it once", () =>
+      returns([2, [{ author: "kept" }], [], "NoSuchHandover"], async ({ ada, bo, nameOf }) => {
+        await ada.sync();
+        const team = await ada.createCircle("Team");
+        await ada.saved(await ada.addMembers(team, ["Bo"]));
+        await bo.sync();
+        await bo.setOnline(false);
+        for (const text of ["kept", "dismissed"])
+          await bo.execute("INSERT INTO note (circle, author) VALUES (?, ?)", [team, text]);
+        await ada.saved(await ada.removeMembers(team, ["Bo"]));
+        await bo.setOnline(true);
+        await bo.sync();
+        await ada.forbidHandovers({ users: ["Bo"] });
+        await ada.sync();
+        const list = () => ada.query("SELECT id FROM circlestore_handovers");
+        const waiting = await list();
+        await ada.acceptHandover(waiting[0].id);
+        await ada.verdict(await ada.dismissHandover(waiting[1].id));
+        const unknown = await nameOf(ada.acceptHandover("0000000000000000"));
+        return [waiting.length, await ada.query("SELECT author FROM note"), await list(), unknown];
+      }));
+
     test("one device's lost write is restored by another, and a dismissed one is gone for both", () =>
       returns(
         [["UniqueTaken", "UniqueTaken"], [], [{ nurse: "Ada" }, { nurse: "Bo" }]],

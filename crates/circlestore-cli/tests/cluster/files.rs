@@ -296,3 +296,11 @@ fn a_relay_that_wakes_in_a_deletion_takes_no_file_of_the_store_that_has_been_res
         assert_reads(&ben, &stored);
     });
 }
+
+/// Each of the three has another relay.
+#[test]
+fn the_guide_to_handovers_is_true_on_a_cluster() {
+    let guide = crate::rig::Guide(include_str!("../../../../docs/guide/handovers.md"));
+    let (site, cluster) = (Site::new(), Cluster::start(&[]));
+    guide.follow(&site.store(&cluster.urls().join(","), &guide.schema()));
+}

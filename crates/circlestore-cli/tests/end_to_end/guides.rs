@@ -34,6 +34,11 @@ fn the_guide_to_files_is_true() {
 }
 
 #[test]
+fn the_guide_to_handovers_is_true() {
+    follow(include_str!("../../../../docs/guide/handovers.md"));
+}
+
+#[test]
 fn the_guide_to_conflicts_is_true() {
     follow(include_str!("../../../../docs/guide/conflicts.md"));
 }

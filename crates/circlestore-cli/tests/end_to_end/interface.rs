@@ -70,7 +70,7 @@ fn each_command_prints_its_documented_shape() {
     assert_eq!(ada.status()["pending"], 7);
     assert_eq!(
         keys(&ada.ok(&["outbox"])["items"][0]),
-        ["id", "kind", "state", "error", "content"]
+        ["id", "kind", "state", "error", "handover", "content"]
     );
     ada.sync();
 

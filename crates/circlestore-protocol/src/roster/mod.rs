@@ -14,6 +14,7 @@ mod consent;
 mod contradictions;
 mod cost;
 mod epochs;
+mod handovers;
 mod holds;
 mod known_circles;
 mod last_member;
@@ -49,6 +50,7 @@ pub use self::{
     consent::{Consent, Proposal},
     cost::{Cost, Necessity},
     epochs::{EpochRecord, Epochs},
+    handovers::Pedigree,
     holds::Claimant,
     known_circles::{ExpectedCircles, KnownCircles},
     principal::{CodeSignature, Endorsement, Origin, Principal, PrincipalKind},

@@ -141,6 +141,12 @@ impl User {
         self.first_keys.get(index).copied()
     }
 
+    /// Whether these keys are the first of a span that had begun by a position.
+    pub(super) fn has_begun_with(&self, keys: &PublicKeys, position: Position) -> bool {
+        let mut spans = self.spans().zip(&self.first_keys);
+        spans.any(|(span, first)| span.from <= position && *first == keys.fingerprint())
+    }
+
     /// Whether her spans are ones that changes before `position` can have made.
     pub(super) fn has_spans_in_order(&self, position: Position) -> bool {
         let follows = |earlier: Period, later: Period| {

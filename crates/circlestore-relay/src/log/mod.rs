@@ -8,6 +8,7 @@ mod files;
 mod follower;
 mod halting;
 mod kept_reports;
+mod parcels;
 mod reading;
 mod rebuilding;
 mod removals;
@@ -31,6 +32,7 @@ use tokio::sync::{Notify, watch};
 pub(crate) use self::{
     files::{FileNotes, Note},
     kept_reports::KeptReport,
+    parcels::{Label, ParcelIndex},
 };
 use self::{removals::Removals, shared_read::SharedRead};
 use crate::{
@@ -88,6 +90,7 @@ pub(crate) struct StoreLog {
     subscribers: Gauge,
     grown_bytes: AtomicU64,
     pub file_activity: file_activity::FileActivity,
+    parcels: parcels::Parcels,
     view: RwLock<LogView>,
     head_reads: SharedRead<Tip>,
     /// The highest position at which the engine has said that the log ends.
@@ -125,6 +128,7 @@ impl StoreLog {
             subscribers: Gauge::default(),
             grown_bytes: AtomicU64::new(0),
             file_activity: Default::default(),
+            parcels: Default::default(),
             head_reads: SharedRead::default(),
             highest_read: AtomicU64::new(0),
             trim_point_reads: SharedRead::default(),

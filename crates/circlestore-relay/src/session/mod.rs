@@ -18,6 +18,7 @@ mod file_access;
 mod files;
 mod forgetting;
 mod greeting;
+mod handovers;
 mod history;
 mod offers;
 mod outlet;
@@ -147,6 +148,16 @@ async fn converse(
     // The steps before a session is live are boxed, so that a live one does not keep room for them.
     let mut hello = match decode(first).or(Err(CloseReason::BadMessage))? {
         ToRelay::Hello(hello) => hello,
+        ToRelay::Handover(store, request) => {
+            let serving = handovers::serve_courier(
+                stores,
+                (caller, first),
+                (store, request),
+                incoming,
+                outlet,
+            );
+            return Box::pin(serving).await;
+        }
         request => {
             let enrolling = enrolment::enrol(stores, caller, request, incoming, outlet);
             let answer = Box::pin(enrolling).await?;

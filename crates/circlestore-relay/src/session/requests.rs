@@ -384,6 +384,11 @@ impl Requests {
             ToRelay::GetChunk { audience, hash } => {
                 self.desk.clone().get(audience, hash).err_into().boxed()
             }
+            ToRelay::Handover(_, request) => {
+                let answer = super::handovers::answer(self.store.log.clone(), self.device, request);
+                let encoded = |reply| Ok(Bytes::from(encode(&ToDevice::Handover(reply))).into());
+                answer.map(encoded).boxed()
+            }
             ToRelay::PutChunk(bytes) if bytes.len() <= limits::CHUNK_BYTES => {
                 let kept = self
                     .desk

@@ -39,7 +39,11 @@ const DESCRIBING_PRAGMAS: [&str; 7] = [
 /// The last three show what is in other tables' pages and indexes.
 const PRIVATE_PREFIXES: [&str; 4] = ["circlestore__", "sqlite_stat", "sqlite_dbpage", "dbstat"];
 /// Private by name, but the views among the system tables read them.
-const BEHIND_SYSTEM_VIEWS: [&str; 10] = [
+const BEHIND_SYSTEM_VIEWS: [&str; 14] = [
+    "circlestore__handovers",
+    "circlestore__handed_over",
+    "circlestore__versions",
+    "circlestore__circle_versions",
     "circlestore__consumers",
     "circlestore__held_over",
     "circlestore__missing_authors",

@@ -6,6 +6,7 @@ use circlestore_protocol::{Audience, CircleId, Position, WriteId};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    accepting::Bases,
     arrivals::Arrivals,
     cascades,
     dependencies::{Assumptions, Fingerprint, InsertedRows},
@@ -51,6 +52,9 @@ pub struct Draft {
     /// `None` until it meets a migration that rewrites a table.
     #[serde(skip)]
     pub(super) passage: Option<Passage>,
+    /// Needed only if it is handed over.
+    #[serde(skip)]
+    pub(super) bases: Bases,
 }
 
 impl Draft {
@@ -63,6 +67,11 @@ impl Draft {
         self.parts
             .values()
             .any(|it| it.terms.purpose == crate::WritePurpose::Move)
+    }
+
+    /// The hand-over that it settles, if any.
+    pub fn settlement(&self) -> Option<&crate::Settlement> {
+        self.parts.values().find_map(OpenedPart::settlement)
     }
 
     /// A draft of parts that no transaction made, for a load generator that keeps no rows. It
@@ -88,11 +97,10 @@ impl Draft {
 
     /// Its bytes in a device's folder.
     pub fn encode(&self) -> Vec<u8> {
-        let identities = self.parts.values().map(|part| &part.identities);
-        let bytes = pack(
-            pack(Identities::MARK.to_vec(), &Vec::from_iter(identities)),
-            self,
-        );
+        let of_parts =
+            (self.parts.values()).map(|it| (&it.identities, &it.terms.additions.settles));
+        let of_format_9 = (Vec::from_iter(of_parts), &self.bases);
+        let bytes = pack(pack(Identities::MARK.to_vec(), &of_format_9), self);
         let has_more = |part: &OpenedPart| part.terms.strict || part.has_additions();
         if self.passage.is_none() && !self.parts.values().any(has_more) {
             return bytes;
@@ -119,10 +127,13 @@ impl Draft {
             (draft.parts.values_mut()).for_each(|it| it.identities.predates_them = true);
             return Ok(draft);
         };
-        let (identities, rest): (Vec<_>, _) =
+        let ((of_parts, bases), rest): ((Vec<_>, _), _) =
             postcard::take_from_bytes(bytes).or(Err(Error::Damaged("outbox")))?;
         let mut draft = Self::decode_the_rest(rest)?;
-        (draft.parts.values_mut().zip(identities)).for_each(|(part, it)| part.identities = it);
+        for (part, it) in draft.parts.values_mut().zip(of_parts) {
+            (part.identities, part.terms.additions.settles) = it;
+        }
+        draft.bases = bases;
         Ok(draft)
     }
 
@@ -285,6 +296,7 @@ impl Draft {
             .audience_of(row)
             .ok_or_else(|| not_an_audience(table, row))?;
         let fingerprint = Fingerprint::of(table, row);
+        self.bases.note(tables, &edit)?;
         if edit.old.is_some() {
             self.used.insert((audience, fingerprint));
         } else {
@@ -495,7 +507,7 @@ fn read(tables: Tables<'_>, audience: Audience, edit: &RowEdit, strict: bool) ->
 
 /// The columns that have changed, and the others of each reference that has. Merged column by column,
 /// a reference could name a parent that nobody chose.
-fn columns_to_send(table: &Table, old: &Row, new: &Row) -> BTreeSet<ColumnId> {
+pub(super) fn columns_to_send(table: &Table, old: &Row, new: &Row) -> BTreeSet<ColumnId> {
     let mut sent: BTreeSet<_> = (0..new.len()).filter(|&id| old[id] != new[id]).collect();
     let can_change = |id: &ColumnId| {
         !table.columns[*id].immutable && table.changeable_columns(LATEST).any(|it| it == *id)

@@ -74,6 +74,7 @@ impl<'a> GuardRules<'a> {
         let own_keys = own_keys.collect();
         !part.after.is_empty()
             || part.terms.strict
+            || part.settlement().is_some()
             || part.expects_values()
             || self.may_overfill_a_row(part)
             || !part.terms.purpose.restored().is_empty()
@@ -185,6 +186,7 @@ impl<'a> GuardRules<'a> {
                 && table.is_none_or(|table| table.rules().restricts_updates())
         };
         if part.terms.strict
+            || part.settlement().is_some()
             || part.expects_values()
             || !part.after.is_empty()
             || part.changes.iter().any(needs_permission)
@@ -224,7 +226,7 @@ impl<'a> GuardRules<'a> {
         let present = self.rows_left_by_store_part(draft)?;
         let mut guards = BTreeMap::new();
         for (&audience, part) in &draft.parts {
-            if part.terms.purpose != WritePurpose::Edit {
+            if part.terms.purpose != WritePurpose::Edit || part.settlement().is_some() {
                 return None;
             }
             let Some(circle) = audience.circle() else {

@@ -24,11 +24,11 @@ impl Target {
         Self(hash(&("table", table.id)))
     }
 
-    fn row(key: &Key) -> Self {
+    pub(super) fn row(key: &Key) -> Self {
         Self(hash(&("row", key)))
     }
 
-    fn column(key: &Key, column: ColumnId) -> Self {
+    pub(super) fn column(key: &Key, column: ColumnId) -> Self {
         Self(hash(&("column", key, column)))
     }
 }

@@ -1,5 +1,6 @@
 //! The app's side: its SQL, run in a sandbox, and the write that its changes add up to.
 
+mod accepting;
 mod actions;
 mod arrivals;
 pub(crate) mod authorizer;
@@ -43,6 +44,7 @@ pub(crate) mod sql;
 mod stranded;
 mod undeleting;
 
+pub use accepting::{HandedWrite, Handing};
 pub use counters::AppCounters;
 pub use dependencies::{Dependencies, InsertedRows};
 pub use draft::Draft;

@@ -33,11 +33,11 @@ use crate::{
 pub struct RetryTerms {
     /// The content has the names and the values of the schema at this position.
     pub position: Position,
-    is_strict: bool,
+    pub(super) is_strict: bool,
     /// For each `first` column that it sets, a hash of its place, and the write that had last set it.
     claims: Vec<(Hash, WriteId)>,
     /// A hash of all that a strict write has read.
-    read: Option<Hash>,
+    pub(super) read: Option<Hash>,
     /// For a strict write, unless it was made by an earlier library or a conversion has derived its values.
     meaning: Option<HashedMeaning>,
 }
@@ -242,6 +242,29 @@ impl Retrier<'_> {
         later: &ChangedLater,
         made_for: MadeFor<'_>,
     ) -> Result<Draft> {
+        let changes = self.kept_changes(content, terms, made_for)?;
+        let draft = self.redo(changes, terms, made_for.builds_on, |edits, rekeyed| {
+            later_writes::give_way(self.0, edits, (rekeyed, terms.position), later).map(|()| false)
+        })?;
+        let now = self.terms_of(&draft, terms.position);
+        if (now.read, &now.claims) != (terms.read, &terms.claims) {
+            let why = "a row that it insists on has changed since it was first made";
+            return Err(Loss::ChangedSinceRead.because(why.to_owned()));
+        }
+        if draft.parts.is_empty() {
+            return Err(Error::CannotRetry(
+                "the rows are already as it, or a later write of this device, would leave them",
+            ));
+        }
+        Ok(draft)
+    }
+
+    pub(super) fn kept_changes(
+        &self,
+        content: &str,
+        terms: &RetryTerms,
+        made_for: MadeFor<'_>,
+    ) -> Result<Vec<Kept>> {
         if terms.is_derived() {
             return Err(Error::CannotRetry(
                 "a migration has since computed other columns from one that it sets; make the change again",
@@ -262,26 +285,7 @@ impl Retrier<'_> {
             };
             changes.push(Kept::of_rejected(audience, terms.position, change, meaning));
         }
-        let draft = self
-            .redo(changes, terms, later, made_for.builds_on)
-            .map_err(|error| match error {
-                Error::CannotRestore(KEY_HAS_PASSED) => Error::CannotRetry(
-                    "the key of a row that it changes or references belongs to another row now; make the change again",
-                ),
-                Error::CannotRestore(why) => Error::CannotRetry(why),
-                other => other,
-            })?;
-        let now = self.terms_of(&draft, terms.position);
-        if (now.read, &now.claims) != (terms.read, &terms.claims) {
-            let why = "a row that it insists on has changed since it was first made";
-            return Err(Loss::ChangedSinceRead.because(why.to_owned()));
-        }
-        if draft.parts.is_empty() {
-            return Err(Error::CannotRetry(
-                "the rows are already as it, or a later write of this device, would leave them",
-            ));
-        }
-        Ok(draft)
+        Ok(changes)
     }
 
     /// A retry takes the place of the rejected item, which has the only copy of such a value.
@@ -297,24 +301,34 @@ impl Retrier<'_> {
             })
     }
 
-    fn redo(
+    /// `give_way` takes out of the edits what must not be made again, and says whether the rest must be strict.
+    pub(super) fn redo(
         &self,
         changes: Vec<Kept>,
         terms: &RetryTerms,
-        later: &ChangedLater,
         builds_on: &[WriteId],
+        give_way: impl FnOnce(&mut Vec<RowEdit>, &Rekeyed) -> Result<bool>,
     ) -> Result<Draft> {
-        let mut restoration = Restoration::new(self.0, OtherRows::default(), builds_on);
-        let rekeyed = restoration.redo_all(changes)?;
-        let (mut edits, assumptions) = restoration.finish()?;
-        later_writes::give_way(self.0, &mut edits, (&rekeyed, terms.position), later)?;
-        let mut draft = match &terms.meaning {
-            Some(meaning) => meaning.draft(self.0, edits, (rekeyed, &restoration.arrivals))?,
-            None => Draft::new(self.0, edits, &restoration.arrivals, terms.is_strict)?,
+        let redo = || {
+            let mut restoration = Restoration::new(self.0, OtherRows::default(), builds_on);
+            let rekeyed = restoration.redo_all(changes)?;
+            let (mut edits, assumptions) = restoration.finish()?;
+            let is_strict = give_way(&mut edits, &rekeyed)? || terms.is_strict;
+            let mut draft = match &terms.meaning {
+                Some(meaning) => meaning.draft(self.0, edits, (rekeyed, &restoration.arrivals))?,
+                None => Draft::new(self.0, edits, &restoration.arrivals, is_strict)?,
+            };
+            restoration.check_children(&draft)?;
+            draft.assumptions = assumptions;
+            Ok(draft)
         };
-        restoration.check_children(&draft)?;
-        draft.assumptions = assumptions;
-        Ok(draft)
+        redo().map_err(|error| match error {
+            Error::CannotRestore(KEY_HAS_PASSED) => Error::CannotRetry(
+                "the key of a row that it changes or references belongs to another row now; make the change again",
+            ),
+            Error::CannotRestore(why) => Error::CannotRetry(why),
+            other => other,
+        })
     }
 }
 

@@ -95,6 +95,10 @@ impl Folding<'_> {
             if part.tells_of_a_loss() {
                 return Ok(None);
             }
+            // Nor does it check a pedigree.
+            if verdict(confirmed.fold.check_settler(write, audience, part))?.is_err() {
+                return Ok(None);
+            }
             // What it files then depends on conflicts, which it or a later write may be hiding.
             let tables = confirmed.fold.tables;
             if !part.terms.purpose.restored().is_empty() && tables.has_missed_deletes(audience)?
@@ -133,11 +137,14 @@ impl Folding<'_> {
         for mut effect in undo.effects {
             // A circle's second effect, or its only one if it has no part, follows the store's
             // deletes.
-            if let Some(part) = unseen.remove(&effect.audience).flatten() {
+            let (audience, part) = (effect.audience, unseen.remove(&effect.audience).flatten());
+            if let Some(part) = part {
                 effect.complete(&confirmed.fold, part)?;
                 confirmed.follow_applied(effect.audience, part, &mut effect.merged)?;
             }
             confirmed.adopt(effect)?;
+            // Its tentative mark has no position.
+            part.map_or(Ok(()), |it| confirmed.mark_settled(audience, it))?;
         }
         Ok(Some(verdicts))
     }
@@ -231,6 +238,7 @@ impl Confirmed<'_> {
                 for revision in self.fold.tables.mark_restored(audience, by, &applied)? {
                     self.digests.of(audience).follow_version(&revision);
                 }
+                self.mark_settled(audience, &applied)?;
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.record(audience, merged).map(Ok)
             }
@@ -259,6 +267,10 @@ impl Confirmed<'_> {
                     length,
                     failure.loss,
                 )?;
+                if !part.map_or(Ok(true), |it| self.settle_by_conflicts(audience, it))? {
+                    self.follow(audience, store_deaths, Vec::new())?;
+                    return Ok(Err(failure));
+                }
                 // Where the store's part applied, a circle's part is all that is missing of the
                 // write.
                 let has_lost_whole =

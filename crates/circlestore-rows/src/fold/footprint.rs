@@ -51,6 +51,8 @@ enum Subject<'a> {
     Outcome(WriteId),
     /// The list of all conflicts. A write that takes some away only reads it, so that two such writes commute.
     AllConflicts,
+    /// Whether a hand-over has been settled.
+    Handover(crate::HandoverId),
 }
 
 /// One use of one thing, as a short hash of the thing and the mode.
@@ -206,6 +208,10 @@ impl Fold<'_> {
     /// The fold has asked whether there are any conflicts.
     pub(super) fn note_all_conflicts(&self) {
         self.note(Subject::AllConflicts, Mode::Change);
+    }
+
+    pub(super) fn note_handover(&self, id: crate::HandoverId) {
+        self.note(Subject::Handover(id), Mode::Change);
     }
 
     pub(super) fn note_dependency(&self, earlier: WriteId) {

@@ -109,6 +109,8 @@ pub(super) struct RowMerge<'a> {
     pub(super) has_nulled: bool,
     pub(super) set_aside: BTreeSet<Key>,
     is_a_move: bool,
+    /// Its inserts are older than any row that has their key, so they must not be merged into it.
+    is_an_acceptance: bool,
     pub(super) is_an_edit: bool,
     lives: BTreeMap<Key, Life>,
     /// Whether the writer manages the audience, once a rule has asked.
@@ -202,6 +204,7 @@ impl<'a> RowMerge<'a> {
             has_nulled: false,
             set_aside: BTreeSet::new(),
             is_a_move: terms.purpose == WritePurpose::Move,
+            is_an_acceptance: part.acceptance().is_some(),
             is_an_edit: terms.purpose == WritePurpose::Edit,
             lives: BTreeMap::new(),
             links_cut_by_writer: BTreeSet::new(),
@@ -334,7 +337,7 @@ impl<'a> RowMerge<'a> {
     /// Whether the part's inserts may be merged into rows. An undo, a restore or a move carries a
     /// whole row, which would be counted twice or overwrite another.
     fn may_merge(&self) -> Result<bool> {
-        Ok(self.is_an_edit || !self.fold.rules()?.only_edits_merge)
+        Ok(self.is_an_edit && !self.is_an_acceptance || !self.fold.rules()?.only_edits_merge)
     }
 
     /// Whether a row that is being deleted can still be held. If so, it is counted.

@@ -42,6 +42,7 @@ mod restored;
 mod returning;
 mod rewriting;
 mod row_size;
+mod settling;
 mod shape;
 pub(crate) mod tentative;
 pub(crate) mod ties;
@@ -125,6 +126,7 @@ impl<'a> FoldInput<'a> {
             user: self.author,
             device: self.device,
             is_admin: self.by_admin,
+            may_manage: true,
             rosters: self.rosters,
         }
     }
@@ -253,6 +255,8 @@ impl<'a> Fold<'a> {
                 && !self.rules()?.parts_tell_of_lost_writes
             || part.is_some_and(OpenedPart::has_missed_copies)
                 && !self.rules()?.parts_tell_of_missed_copies
+            || part.is_some_and(|it| it.settlement().is_some())
+                && !self.rules()?.writes_settle_handovers
             || part.is_some_and(|it| !it.identities.is_empty())
                 && !self.rules()?.rows_have_identities;
         let is_of_format_7 = part.is_some_and(|it| {
@@ -276,6 +280,11 @@ impl<'a> Fold<'a> {
     ) -> Result<&'p OpenedPart> {
         let part = (self.if_parsed(part)?)
             .ok_or_else(|| Loss::Malformed.because("the part does not open or does not parse"))?;
+        // One that has lost reads its mark too.
+        if let Some(settlement) = part.settlement() {
+            self.note_handover(settlement.id);
+            self.make_way()?;
+        }
         if write.withdrawn {
             return Err(part
                 .withdrawn_for
@@ -294,6 +303,7 @@ impl<'a> Fold<'a> {
         if (part.terms.undisputed).is_none_or(|it| it == crate::Undisputed::Nothing) {
             self.check_restorable(audience, part)?;
         }
+        self.check_settlement(write, audience, part)?;
         Ok(part)
     }
 
@@ -368,7 +378,7 @@ impl<'a> Fold<'a> {
         let part = &*self.whole_changes(audience, part)?;
         let named = self.named_changes(audience, part)?;
         let undone = self.undone_changes(audience, part)?;
-        let mut merge = RowMerge::new(*self, audience, part, reach)?;
+        let mut merge = RowMerge::new(self.judging(part), audience, part, reach)?;
         let changes = part
             .changes
             .iter()
@@ -380,7 +390,8 @@ impl<'a> Fold<'a> {
         (part.changes_and_reads().zip(part.identities.changes.iter()))
             .try_for_each(|((change, read), it)| merge.apply((change, it), Source::Writer, read))?;
         (part.changes.iter().zip(&part.terms.additions.expected))
-            .try_for_each(|(change, expected)| merge.check_expected(change, expected))?;
+            .try_for_each(|(change, expected)| merge.check_expected(change, expected))
+            .map_err(|error| settling::explain_expectation(part, error))?;
         for (index, change) in (part.changes.len()..).zip(&named) {
             if let Some((change, source, identity)) = change {
                 merge.apply(
@@ -399,6 +410,7 @@ impl<'a> Fold<'a> {
         merge.settle_references(store_deaths)?;
         merge.check_values_taken_over(&part.terms.additions.handovers)?;
         merge.conflicts.extend(self.carried_over(audience, part)?);
+        merge.conflicts.extend(self.overtaken(part));
         merge.permit_resolving(&part.terms)?;
         self.finish(merge, part)
     }

@@ -12,7 +12,7 @@
 use std::{collections::BTreeSet, fmt};
 
 use circlestore_protocol::{
-    Audience, CircleId, DeviceId, Position, Role, Rosters, StoreFormat, UserId, WriteId,
+    Audience, CircleId, DeviceId, Pedigree, Position, Role, Rosters, StoreFormat, UserId, WriteId,
 };
 use rusqlite::Connection;
 
@@ -47,6 +47,11 @@ pub trait RosterView {
         user: UserId,
         position: Position,
     ) -> Result<bool>;
+
+    /// Whether a pedigree is that of a device which the user had by `position`.
+    fn is_device_of(&self, _user: UserId, _pedigree: &Pedigree, _position: Position) -> bool {
+        false
+    }
 }
 
 impl fmt::Debug for dyn RosterView + '_ {
@@ -73,6 +78,10 @@ impl RosterView for Rosters {
             .is_some_and(|it| it.first_joined() <= position)
             || store.rules_at(position).ids_begin_with_the_invite && store.knew_of(user, position))
     }
+
+    fn is_device_of(&self, user: UserId, pedigree: &Pedigree, position: Position) -> bool {
+        Rosters::is_device_of(self, user, pedigree, position)
+    }
 }
 
 /// The view for a fold that has no rosters, as in a benchmark. Every id is a user's, and nobody
@@ -96,6 +105,8 @@ pub(super) struct Writer<'a> {
     pub(super) user: UserId,
     pub(super) device: DeviceId,
     pub(super) is_admin: bool,
+    /// False if the write has only a plain member's rights, whatever the user's role is.
+    pub(super) may_manage: bool,
     pub(super) rosters: &'a dyn RosterView,
 }
 
@@ -106,6 +117,7 @@ impl Writer<'_> {
         user: UserId([0; 8]),
         device: DeviceId([0; 8]),
         is_admin: false,
+        may_manage: false,
         rosters: &NoRosters,
     };
 
@@ -137,6 +149,7 @@ impl Fold<'_> {
         let Writer { user, rosters, .. } = self.writer;
         match audience {
             Audience::Store => Ok(self.writer.is_admin),
+            Audience::Circle(_) if !self.writer.may_manage => Ok(false),
             Audience::Circle(circle) => {
                 rosters.manages(self.tables.connection(), user, circle, self.position)
             }

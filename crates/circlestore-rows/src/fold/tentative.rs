@@ -157,6 +157,9 @@ impl Fold<'_> {
             .tables
             .revise(audience, (self.position, write), &merged.edits)?;
         revisions.extend(self.record_borns(audience, &mut merged)?);
+        if let Some(settlement) = part.settlement() {
+            revisions.push((self.tables).mark_settled((audience, self.position), settlement)?);
+        }
         Ok(Effect::new(self, audience, part, merged, revisions))
     }
 }

@@ -247,6 +247,7 @@ impl Fold<'_> {
                 &additions.handovers,
                 &additions.carried_over,
                 &additions.missed_copies,
+                &additions.settles,
                 &part.identities,
             )
         }

@@ -36,6 +36,7 @@ mod resolved;
 pub(crate) mod restore_marks;
 pub(crate) mod retired_keys;
 pub(crate) mod sequences;
+pub(crate) mod settled;
 pub(crate) mod statements;
 pub(crate) mod step_limit;
 pub(crate) mod tables;

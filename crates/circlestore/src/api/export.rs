@@ -5,7 +5,7 @@ use rusqlite::Connection;
 
 use crate::{Device, Result, storage::suspension};
 
-const SYSTEM_TABLES: [&str; 17] = [
+const SYSTEM_TABLES: [&str; 18] = [
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",
@@ -22,6 +22,7 @@ const SYSTEM_TABLES: [&str; 17] = [
     "circlestore_deletions",
     "circlestore_voided_rows",
     "circlestore_voided_authors",
+    "circlestore_handovers",
     "circlestore_outbox",
 ];
 

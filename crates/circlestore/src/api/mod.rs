@@ -11,6 +11,7 @@ pub(crate) mod export;
 pub(crate) mod feed;
 pub(crate) mod files;
 pub(crate) mod grants;
+mod handovers;
 pub(crate) mod host;
 pub(crate) mod live;
 pub(crate) mod local;

@@ -1,16 +1,18 @@
 //! Making a rejected write again, once its author has the right back.
 
-use circlestore_protocol::{DeviceId, Position, Rosters, WriteId};
+use std::collections::BTreeSet;
+
+use circlestore_protocol::{Audience, DeviceId, Position, Rosters, WriteId};
 use circlestore_rows::{
     Error::{CannotRestore, CannotRetry},
-    Loss, MadeFor, Retrier, RetryTerms,
+    HandoverId, Loss, MadeFor, Retrier, RetryTerms, Settled, Settling,
 };
 
 use super::{status::outbox_item_in, transaction};
 use crate::{
     Device, Error, ItemState, OutboxItem, Result,
     storage::{
-        Database, Sql, later_writes,
+        Database, Sql, handovers, later_writes,
         retries::{self, RejectedWrite},
     },
 };
@@ -35,6 +37,7 @@ impl Device {
                 Some(record) => record,
                 None => record_for_an_older_rejection(database, &item)?,
             };
+            let handover = handovers::settled_by_retry_of(database, rejected)?;
             let mut terms = record.terms.ok_or(CannotRetry(
                 "it is a move, a restore or an undo, which can be asked for again",
             ))?;
@@ -42,6 +45,9 @@ impl Device {
             transaction::check_circles(database, audiences.iter().filter_map(|it| it.circle()))?;
             let rosters = database.keys().load_rosters(self.store())?;
             require_no_copy(database, (&rosters, self.id()), record.made_at)?;
+            if let Some(id) = handover {
+                require_unsettled(database, id, &audiences)?;
+            }
             if let Some(why) = missing_earlier_write(database, &record.builds_on)? {
                 return Err(CannotRetry(why).into());
             }
@@ -54,14 +60,25 @@ impl Device {
                 builds_on: &writes_built_on(database, rejected)?,
             };
             let later = later_writes::changed_after(database, rejected)?;
-            let draft = database
-                .rows()
-                .retrier()
-                .draft(&item.content, &terms, &later, made_for)?;
+            let retrier = database.rows().retrier();
+            let mut draft = retrier.draft(&item.content, &terms, &later, made_for)?;
+            for (audience, id) in audiences.iter().filter_map(|it| Some((*it, handover?))) {
+                retrier.settle(&mut draft, audience, (id, Settling::Retry));
+            }
             transaction::queue_draft(database, self.id(), id, draft)?;
             retries::replace(database, rejected, id).map(|()| id)
         })
     }
+}
+
+/// A dismissal does not keep its author from making the write again.
+fn require_unsettled(database: &Database, id: HandoverId, audiences: &[Audience]) -> Result<()> {
+    for &audience in BTreeSet::from_iter(audiences) {
+        if database.rows().retrier().settled(audience, id)? == Some(Settled::Made) {
+            return Err(super::handovers::already_settled());
+        }
+    }
+    Ok(())
 }
 
 fn require_a_rejected_write(item: &OutboxItem) -> Result<()> {
@@ -92,7 +109,7 @@ fn record_for_an_older_rejection(database: &Database, item: &OutboxItem) -> Resu
             .filter(move |it| it["change"] == kind)
             .map(|it| it["table"].as_str())
     };
-    let inserted_into = std::collections::BTreeSet::from_iter(tables("insert"));
+    let inserted_into = BTreeSet::from_iter(tables("insert"));
     if tables("delete").any(|it| inserted_into.contains(&it)) {
         let why =
             "an earlier version of the library has rejected it, and it may update a row's key";

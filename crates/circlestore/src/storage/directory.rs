@@ -35,6 +35,11 @@ impl RosterView for ShownRosters {
         let sql = "SELECT 1 FROM circlestore_people WHERE id = ?";
         Ok(connection.prepare_cached(sql)?.exists([user.to_string()])?)
     }
+
+    /// The device has checked that when it fetched the hand-over.
+    fn is_device_of(&self, _: UserId, _: &circlestore_protocol::Pedigree, _: Position) -> bool {
+        true
+    }
 }
 
 /// The system tables that show the rosters.

@@ -40,7 +40,8 @@ impl QueuedWrite {
                 .flat_map(|(audience, part)| part.after.iter().map(|id| (*audience, *id)))
                 .chain(draft.awaited.iter().copied())
                 .collect(),
-            copies_rows: parts().any(|(_, part)| part.terms.purpose != WritePurpose::Edit),
+            copies_rows: parts().any(|(_, part)| part.terms.purpose != WritePurpose::Edit)
+                || draft.settlement().is_some_and(|it| it.is_a_decision()),
             deletes_in_store: draft.parts.get(&Audience::Store).is_some_and(|part| {
                 let is_delete = |change| matches!(change, &RowChange::Delete { .. });
                 part.changes.iter().any(is_delete)
@@ -65,6 +66,11 @@ impl QueuedWrite {
         self.named.extend(Self::of(draft).named);
         self.named.sort();
         self.named.dedup();
+    }
+
+    /// Whether it builds on a move that was undecided when it was made.
+    pub fn awaits_a_move(&self) -> bool {
+        self.named.iter().any(|it| it.0 == Draft::AWAITED_MOVE)
     }
 
     pub(super) fn doom(&mut self) {
@@ -114,7 +120,7 @@ impl Task {
         }
     }
 
-    /// Whether it is a move or a restore. Its rows are other people's, and must not outlast a purge
+    /// Whether it is a move, a restore or the acceptance of a hand-over. Its rows are other people's, and must not outlast a purge
     /// if it fails.
     pub fn copies_rows(&self) -> bool {
         matches!(self, Self::Write(write) if write.copies_rows)

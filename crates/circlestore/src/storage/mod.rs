@@ -19,6 +19,7 @@ mod files;
 mod footprint_index;
 pub(crate) mod free_pages;
 mod full_disk;
+pub(crate) mod handovers;
 pub(crate) mod held_over;
 pub(crate) mod identity;
 pub(crate) mod in_use;

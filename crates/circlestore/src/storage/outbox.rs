@@ -939,6 +939,9 @@ fn move_to_finished(
     } else if task.is_write() && state.shown_with(error) != ItemState::Rejected {
         later_writes::note(database, item)?;
     }
+    if !is_unsent {
+        super::handovers::drop_parcel(database, item.id)?;
+    }
     let drops_copies = task.copies_rows() && matches!(state, ItemState::Rejected | ItemState::Lost);
     if drops_copies {
         // A row that only a lost write had put there is not of the audience that it was to be
@@ -966,6 +969,14 @@ fn move_to_finished(
     let places = Places(database.connection());
     places.note(item)?;
     places.prune_in_turn(seq - APPLIED_KEPT)
+}
+
+/// Gives a queued write other conditions. [`put_writes_back`] must follow in the same transaction.
+pub(crate) fn replace_draft(database: &mut Database, item: &Item, draft: &Draft) -> Result<()> {
+    rebase::take_write_off(database, item.id)?;
+    database.outbox.changed = true;
+    let sql = "UPDATE circlestore__queue SET draft = ? WHERE seq = ?";
+    database.run(sql, (draft.encode(), item.seq)).map(drop)
 }
 
 /// Makes a queued write go out as withdrawn, and takes it out of view. `give_reason` may set

@@ -8,7 +8,7 @@ use circlestore_protocol::{Position, Rejection, WriteId, codec::encode};
 use circlestore_rows::{KeptIdentity, RetryTerms};
 use serde::{Deserialize, Serialize};
 
-use super::{Database, Item, QueuedWrite, Sql, Task, later_writes, outbox};
+use super::{Database, Item, QueuedWrite, Sql, Task, handovers, later_writes, outbox};
 use crate::Result;
 
 /// These start the names of records, and a write's id follows. The first lasts as long as its item.
@@ -53,6 +53,9 @@ fn keep_own_content(database: &Database, item: &Item) -> Result<Option<RetryTerm
     let mut terms = None;
     if !item.task.copies_rows() {
         let draft = outbox::draft_of(database, item)?;
+        if let Some(settlement) = draft.settlement() {
+            handovers::note_settles(database, item.id, settlement.id)?;
+        }
         let terms = terms.insert(database.rows.retrier().terms_of(&draft, item.made_at));
         if let Some(identities) = database
             .rows
@@ -155,6 +158,7 @@ pub(crate) fn latest_retry(database: &Database, mut id: WriteId) -> Result<Write
 /// Takes the rejected write out of the outbox, now that `retry` is queued in its place.
 pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> Result<()> {
     note_made_again(database, id, retry)?;
+    handovers::drop_parcel(database, id)?;
     outbox::dismiss(database, id)?;
     let mut queued = queued(database)?;
     queued.retain(|seq| database.outbox.item_at(*seq).is_some());
@@ -164,6 +168,7 @@ pub(crate) fn replace(database: &mut Database, id: WriteId, retry: WriteId) -> R
 
 /// Follows an item's dismissal.
 pub(super) fn forget(database: &Database, id: WriteId) -> Result<()> {
+    handovers::follow_dismissal(database, id)?;
     database.forget(&format!("{REJECTED}{id}"))?;
     database.forget(&format!("{APPLIED_BEFORE}{id}"))?;
     database.forget(&format!("{IDENTITIES}{id}"))?;

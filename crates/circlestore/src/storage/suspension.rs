@@ -8,9 +8,10 @@ use crate::{Error, Result};
 const SUSPENDED: &str = "suspended";
 
 /// What an app needs in order to start, to sync and to say where it stands. These hold no audience's rows.
-const STILL_READABLE: [&str; 14] = [
+const STILL_READABLE: [&str; 15] = [
     "circlestore__consumers",
     "circlestore__finished",
+    "circlestore__handed_over",
     "circlestore__invitees",
     "circlestore__members",
     "circlestore__queue",

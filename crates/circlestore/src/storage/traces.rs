@@ -24,7 +24,8 @@ pub(super) const OWED: &str = "tables to scrub";
 const FREE_PAGES: &str = "";
 
 /// The library's tables that can hold a circle's values or keys, or the names of a store's users.
-const OWN: [&str; 13] = [
+const OWN: [&str; 14] = [
+    "__handovers",
     "__files",
     "__sent_writes",
     "__held_over",
@@ -174,6 +175,7 @@ fn owe(database: &mut Database, more: Vec<String>) -> Result<()> {
 /// other parts too: if it was a move, they hold the audience's rows.
 fn forget_own_content(database: &Database, device: DeviceId, audience: Audience) -> Result<()> {
     sent_writes::erase(database, audience)?;
+    super::handovers::forget_audience(database, audience)?;
     let created = database.select(
         "SELECT id FROM circlestore__finished WHERE kind = 'create'",
         [],

@@ -13,6 +13,7 @@
 //! | `load` | catches up from checkpoints | a `Replica` |
 //! | `send` | chooses what may go out of the outbox, seals it, and tracks it until it is saved | a `Replica` |
 //! | `publish` | makes checkpoints, and vouches for those of others | a `Replica` |
+//! | `handovers` | delivers the writes that the device hands over, and fetches those of others | a `Replica` |
 //! | `files` | claims, uploads and fetches the app's files | the device |
 //! | `connection` | the greeting, flow control, the cache of chunks, and resting while off screen | |
 //! | `receive` | applies a roster change, a block or a `Welcome` | a `Batch` |
@@ -40,6 +41,7 @@ mod copies;
 mod driver;
 mod enrolment;
 mod files;
+mod handovers;
 mod inbound;
 mod load;
 mod losses;

@@ -31,6 +31,8 @@ pub(super) enum Signal {
     ItemSaved,
     /// An item of the outbox has ended unsent.
     ItemRejected(WriteId),
+    /// A write has been sealed, and is to be handed over.
+    ParcelSealed,
     /// A relay has given a new list of the audiences that wait after a restore.
     WaitsChanged,
     /// The device has asked where the log ends, and is to put nothing off until it is current.

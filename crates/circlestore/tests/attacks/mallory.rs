@@ -68,6 +68,10 @@ impl Mallory {
         }
     }
 
+    pub fn identity(&self) -> &Identity {
+        &self.identity
+    }
+
     pub fn into_device_and_keys(self) -> (Device, Identity) {
         (self.device, self.identity)
     }

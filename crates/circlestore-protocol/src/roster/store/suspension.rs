@@ -80,6 +80,11 @@ impl StoreRoster {
         periods.find(|it| it.until.is_none()).map(|it| it.from)
     }
 
+    /// Where a device's latest suspension began, even if that has ended.
+    pub fn last_suspended_at(&self, device: DeviceId) -> Option<Position> {
+        (self.consent.suspensions.of(device).iter().map(|it| it.from)).max()
+    }
+
     /// Each position at which a device or a code was suspended or reinstated.
     pub(in crate::roster) fn suspension_changes(
         &self,

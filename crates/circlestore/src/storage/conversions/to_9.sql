@@ -79,3 +79,46 @@ CREATE TABLE circlestore__circle_versions (
 INSERT INTO circlestore__versions SELECT * FROM circlestore__former_versions WHERE audience = 'store';
 INSERT INTO circlestore__circle_versions SELECT * FROM circlestore__former_versions WHERE audience <> 'store';
 DROP TABLE circlestore__former_versions;
+
+-- The parcels in which this device hands its rejected writes over, and those that it has been given. See handovers.rs.
+CREATE TABLE circlestore__handed_over (
+  number       INTEGER PRIMARY KEY,
+  id           TEXT NOT NULL UNIQUE,
+  state        TEXT NOT NULL, -- 'pending', 'saved' or 'refused'
+  is_due       INTEGER NOT NULL,
+  is_dismissed INTEGER NOT NULL DEFAULT FALSE,
+  parcel       BLOB
+);
+CREATE INDEX circlestore__parcels_due ON circlestore__handed_over (number) WHERE is_due;
+CREATE TABLE circlestore__handovers (
+  parcel   BLOB NOT NULL UNIQUE,
+  id       TEXT,
+  audience TEXT,
+  author   TEXT,
+  mark     BLOB,
+  sequence INTEGER,
+  content  TEXT,
+  handed   BLOB,
+  key      BLOB
+);
+CREATE INDEX circlestore__handovers_by_id ON circlestore__handovers (id);
+CREATE VIEW circlestore_handovers AS
+  SELECT id, audience, author, content FROM circlestore__handovers AS handover
+  WHERE content IS NOT NULL
+    AND (audience = 'store' OR audience IN (SELECT id FROM circlestore_circles WHERE state = 'ready'))
+    AND NOT EXISTS (SELECT 1 FROM circlestore__versions
+                    WHERE audience = handover.audience AND table_id = 65534 AND key = handover.mark)
+    AND NOT EXISTS (SELECT 1 FROM circlestore__circle_versions
+                    WHERE audience = handover.audience AND table_id = 65534 AND key = handover.mark)
+  ORDER BY author, sequence;
+DROP VIEW circlestore_outbox;
+CREATE VIEW circlestore_outbox AS
+  SELECT seq, id, kind,
+    CASE WHEN in_question THEN 'pending' WHEN error IN ('DeviceCopied', 'WriteIncomplete') THEN 'unknown' ELSE state END AS state,
+    iif(in_question, NULL, error) AS error, content,
+    (SELECT state FROM circlestore__handed_over WHERE id = circlestore__finished.id) AS handover FROM circlestore__finished
+  UNION ALL
+  SELECT seq, id, kind, iif(saved < x'01', 'pending', 'saved'),
+    iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content,
+    (SELECT state FROM circlestore__handed_over WHERE id = circlestore__queue.id) FROM circlestore__queue
+  ORDER BY seq;

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use circlestore_protocol::{
     Audience, Intent, WriteId,
     codec::decode,
-    file::{Claim, FileReference},
+    file::{Claim, FileId, FileReference},
 };
 use circlestore_rows::{Draft, WritePurpose};
 
@@ -45,6 +45,15 @@ pub(in crate::storage) fn note_write(
         }
     }
     Ok(())
+}
+
+/// The files that a write names.
+pub(crate) fn files_named_by(draft: &Draft) -> impl Iterator<Item = FileId> {
+    (draft
+        .parts
+        .values()
+        .flat_map(naming_rows::references_written))
+    .map(|it| it.id())
 }
 
 /// Has each part of a write that is about to be queued say which of this user's files are not new. Its readers may be

@@ -61,6 +61,7 @@ pub(crate) fn note_resumes(
         database.put(&name, &resume)?;
         if audience == Audience::Store {
             doubt_all(database)?;
+            crate::storage::handovers::send_all_again(database)?;
         }
         resumes.extend(may_have_claims.then_some(Resumed {
             audience,

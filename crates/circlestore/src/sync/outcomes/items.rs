@@ -54,6 +54,9 @@ pub(in crate::sync) fn finish_unsent(
             )
         })
     {
+        if rejection == Rejection::AccessLost {
+            super::handing_over::hand_over(batch, id)?;
+        }
         return finish(batch, id, ItemState::Rejected, Some(rejection.name()));
     }
     finish_in_doubt(batch, id)

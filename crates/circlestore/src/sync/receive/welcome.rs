@@ -31,6 +31,7 @@ pub(in crate::sync) fn read(
     steps::note_welcome(batch, head.position)?;
     settle_own_entries(batch, head, retention_s.into())?;
     finish_enrolment(batch)?;
+    crate::sync::outcomes::handing_over::mark_those_that_met_a_suspension(batch)?;
     open(batch, head, is_loading)
 }
 

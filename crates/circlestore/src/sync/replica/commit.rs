@@ -1,13 +1,13 @@
 //! The end of every transaction: what it has changed in memory is saved, and the undecided writes go back on the rows.
 
-use circlestore_protocol::Position;
+use circlestore_protocol::{Audience, Position};
 
 use super::directory;
 use crate::{
     Event, Result,
     storage::{
         file_store::{self, checks, restores},
-        held_over, old_copy, rebase, suspension, traces,
+        handovers, held_over, old_copy, rebase, suspension, traces,
     },
     sync::{
         audiences::{circles, transfers},
@@ -42,6 +42,7 @@ pub(super) fn finish(batch: &mut Batch<'_>, upkeep: &mut Upkeep) -> Result<Vec<E
     transfers::save_transfers(batch.database, batch.sync_state, &batch.unsaved)?;
     circles::save_circles(batch)?;
     release_held_over(batch)?;
+    forget_an_admins_handovers(batch)?;
     follow_rosters_for_files(batch)?;
     rebase::put_writes_back(batch.database, batch.identity.id())?;
     for audience in &batch.unsaved.purged {
@@ -87,6 +88,18 @@ pub(super) fn finish(batch: &mut Batch<'_>, upkeep: &mut Upkeep) -> Result<Vec<E
         }
     }
     Ok(std::mem::take(&mut batch.events))
+}
+
+/// The writes that are handed over for the store are for admins alone.
+fn forget_an_admins_handovers(batch: &mut Batch<'_>) -> Result<()> {
+    let (store, user) = (
+        batch.sync_state.rosters.store(),
+        batch.database.progress().user,
+    );
+    if user.is_some_and(|it| batch.unsaved.users.contains(&it) && !store.is_admin(it)) {
+        batch.unsaved.has_strays |= handovers::forget_audience(batch.database, Audience::Store)?;
+    }
+    Ok(())
 }
 
 /// Lets go of the old rows of each audience that is in view again, and as far on as it was.

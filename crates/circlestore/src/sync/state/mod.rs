@@ -65,6 +65,8 @@ pub(super) struct SyncState {
     pub withheld: Option<Epoch>,
     /// As in [`crate::storage::ReadProgress`].
     pub revoked: bool,
+    /// For handing writes over: the `seq` of the last queued write to change each target, and that of the last that was read.
+    pub later_targets: (BTreeMap<circlestore_rows::Target, i64>, i64),
     /// The device is a copy, and has yet to take its new id.
     pub is_changing_identity: bool,
     /// The circles of `held` that are loading.
@@ -116,6 +118,7 @@ impl SyncState {
             scrubs_cut_short: 0,
             applied: BTreeMap::new(),
             tallies: BTreeMap::new(),
+            later_targets: Default::default(),
 
             recovery: Recovery::load(database)?,
             rereading: Rereading::load(database)?,

@@ -78,6 +78,10 @@ impl Hearing<'_> {
                 self.answer_challenge()?;
             }
             _ if !self.greeting.has_challenge() => return Err(Tampering::Nonsense.into()),
+            (Mode::HandingOver, message @ ToDevice::Handover(_)) => {
+                return Ok(Heard::ForTheSession(message));
+            }
+            (Mode::HandingOver, _) => return Err(Tampering::Nonsense.into()),
             (Mode::Revoked, message) => drop(self.hear_answer(&message)?),
             (Mode::Enrolling(_) | Mode::Restarted(_), message) => self.pass_to_mode(message)?,
             (Mode::Live | Mode::Loading(_) | Mode::Recovering(_), message) => {
@@ -143,9 +147,11 @@ impl Hearing<'_> {
                     (self.unchecked).follow_if_restarted(self.replica, log, head)?;
                 }
             },
-            other @ (Mode::Live | Mode::Loading(_) | Mode::Resting(_) | Mode::Revoked) => {
-                *self.mode = other
-            }
+            other @ (Mode::Live
+            | Mode::Loading(_)
+            | Mode::Resting(_)
+            | Mode::Revoked
+            | Mode::HandingOver) => *self.mode = other,
         }
         Ok(())
     }
@@ -170,6 +176,7 @@ impl Hearing<'_> {
                 let answer = enrolling.answer(replica.device.store(), self.greeting);
                 replica.session.outgoing.push(answer);
             }
+            Mode::HandingOver => {}
             Mode::Restarted(_) => self.ask_for_rosters(Cursors::default()),
             _ if replica.sync_state.rosters.expected().awaits_its_list()
                 && let Some(join @ Enrolment::Join { .. }) =
@@ -204,6 +211,13 @@ impl Hearing<'_> {
 
     fn hear_bye(&mut self, reason: CloseReason) -> Result<Heard> {
         let is_expected = match &*self.mode {
+            Mode::HandingOver if reason == CloseReason::UnknownStore => {
+                return Err(Error::UnknownStore);
+            }
+            Mode::HandingOver => {
+                let why = format!("the relay said {reason:?}");
+                return Err(Error::RelayUnreachable(why));
+            }
             _ if *self.awaits_an_answer => self.hear_answer(&ToDevice::Bye(reason))?,
             // The rest of an answer.
             _ if self.replica.sync_state.revoked => !self.replica.session.is_welcome(),

@@ -22,7 +22,7 @@ use std::{ops::ControlFlow, time::Duration};
 use bytes::Bytes;
 use circlestore_protocol::{
     Hash, Position, WriteKind,
-    message::{PositionedEntry, ToDevice, ToRelay},
+    message::{CloseReason, PositionedEntry, ToDevice, ToRelay},
 };
 
 use self::{
@@ -55,6 +55,7 @@ use super::{
         size::SizeRule,
         strays, tails,
     },
+    outcomes::handing_over,
     publish::{FirstRowsRefused, Occasion},
     recovery::{
         conversion,
@@ -69,7 +70,10 @@ use super::{
     session::{Session, phase::EndReason, relay_clock::RelayClock},
     status::SyncStatus,
 };
-use crate::{CheckpointRules, Device, Error, Event, Result, storage::Lane};
+use crate::{
+    CheckpointRules, Device, Error, Event, Result,
+    storage::{Durability, Lane, handovers},
+};
 
 /// Keeps one device in step with its store, over one connection at a time. A device has at most
 /// one.
@@ -93,6 +97,8 @@ pub struct Syncer {
     may_have_to_reload: bool,
     /// The device has been revoked and has kept its keys, and no relay has yet said what has become of that.
     awaits_an_answer: bool,
+    /// A relay has put off the hand-overs of this revoked or suspended device, which tries again when it is next started.
+    is_put_off: bool,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
     left_unanswered: bool,
 }
@@ -121,6 +127,7 @@ impl Syncer {
             stays_connected: false,
             may_have_to_reload: true,
             awaits_an_answer,
+            is_put_off: false,
             left_unanswered: false,
         };
         syncer.route_signals();
@@ -188,6 +195,9 @@ impl Syncer {
             self.scrub_without_a_copy()?;
         }
         self.replica.finish_purges(now_ms)?;
+        if self.hand_over_last_writes(now_ms)?.is_break() {
+            return Ok(self.replica.session.outgoing.take());
+        }
         self.end_if_suspended()?;
         self.end_rest_if_due(now_ms)?;
         self.complete_announced_load(now_ms)?;
@@ -249,6 +259,7 @@ impl Syncer {
         self.replica.session.confirm();
         self.replica.upkeep.note_sync_wanted();
         self.parts.files.note_sync_wanted();
+        self.parts.handovers.note_sync_wanted();
         self.may_have_to_reload = true;
         self.parts.sender.note_sync_wanted();
         self.parts.reporter.note_sync_wanted();
@@ -396,6 +407,7 @@ impl Syncer {
             mode: &self.mode,
             parts: &self.parts,
             awaits_an_answer: self.awaits_an_answer,
+            must_hand_over: self.must_hand_over(),
             owes_its_share: self.owes_its_share_now(),
         }
     }
@@ -497,6 +509,17 @@ impl Syncer {
             return Ok(());
         }
         if let Some(reason) = close_reason {
+            if reason == CloseReason::Revoked
+                && self.is_suspended()
+                && !self.replica.session.is_over()
+            {
+                self.replica
+                    .transact_with(Durability::Durable, handing_over::hand_over_unsent)?;
+                if self.must_hand_over() {
+                    self.hearing().reconnect_in(Mode::HandingOver);
+                    return Ok(());
+                }
+            }
             return self.hearing().take_leave(reason);
         }
         self.end_if_suspended()?;
@@ -590,15 +613,15 @@ impl Syncer {
             && state.missing_keys().next().is_none()
     }
 
+    fn is_suspended(&self) -> bool {
+        let state = &self.replica.sync_state;
+        state.is_suspended(self.replica.identity.id())
+    }
+
     /// Ends the session of a device that has read its suspension, before it gives up what it can no longer send.
     /// A greeting goes on, since it may bring a reinstatement.
     fn end_if_suspended(&self) -> Result<()> {
-        match self.replica.session.is_welcome()
-            && self
-                .replica
-                .sync_state
-                .is_suspended(self.replica.identity.id())
-        {
+        match self.replica.session.is_welcome() && self.is_suspended() {
             true => Err(Error::Suspended),
             false => Ok(()),
         }
@@ -687,6 +710,9 @@ impl Syncer {
         }
         self.download(now_ms)?;
         self.with_files(now_ms, FileTransfers::poll)?;
+        if self.replica.session.is_welcome() {
+            self.parts.handovers.poll(&mut self.replica, now_ms)?;
+        }
         self.shrink(now_ms);
         self.merge(now_ms)?;
         if self.standing() == SyncStatus::Current {
@@ -876,9 +902,36 @@ impl Syncer {
     /// The mode of a connection for which no other has been chosen.
     fn first_mode(&self) -> Mode {
         match self.replica.sync_state.revoked || self.awaits_an_answer {
+            _ if self.must_hand_over() => Mode::HandingOver,
             true => Mode::Revoked,
             false => Mode::Live,
         }
+    }
+
+    fn must_hand_over(&self) -> bool {
+        let has_due = || (self.replica.device.lock()).read(|it| handovers::has_due(it));
+        (self.replica.sync_state.revoked || self.is_suspended())
+            && !self.is_put_off
+            && has_due().unwrap_or(false)
+    }
+
+    /// Has a revoked or suspended device deliver its hand-overs, on a connection of their own. It breaks if that is all that it does now.
+    fn hand_over_last_writes(&mut self, now_ms: u64) -> Result<ControlFlow<()>> {
+        if !matches!(self.mode, Mode::HandingOver) {
+            if self.must_hand_over() && !self.replica.is_ahead_of_disk() {
+                self.hearing().reconnect_in(Mode::HandingOver);
+            }
+            return Ok(ControlFlow::Continue(()));
+        }
+        if self.greeting.has_challenge() && !self.replica.session.is_over() {
+            self.parts.handovers.poll(&mut self.replica, now_ms)?;
+            if !self.parts.handovers.is_busy(false) {
+                self.is_put_off = self.must_hand_over();
+                let next = self.first_mode();
+                self.hearing().reconnect_in(next);
+            }
+        }
+        Ok(ControlFlow::Break(()))
     }
 
     /// Returns the one that has ended. No signal of that one may be left to route.
@@ -963,6 +1016,7 @@ impl Syncer {
             Some(PocketEvent::CatchUp) => {
                 self.replica.session.confirm();
                 self.parts.files.note_sync_wanted();
+                self.parts.handovers.note_sync_wanted();
             }
             Some(PocketEvent::Rest) => self.rest(now_ms)?,
         }

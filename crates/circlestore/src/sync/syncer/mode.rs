@@ -27,6 +27,8 @@ pub(super) enum Mode {
     Enrolling(Enrolling),
     /// The device has erased its rows. At most it asks whether its keys may go too.
     Revoked,
+    /// The device is revoked or suspended, and delivers the writes that it hands over. It says no hello.
+    HandingOver,
 }
 
 /// The state of [`Mode::Loading`].

@@ -11,6 +11,7 @@ use crate::{
     sync::{
         batch::Batch,
         files::FileTransfers,
+        handovers::Handovers,
         inbound::messages::{InboundAction, InboundMessage},
         load::{loader::Loader, size::SizeRule},
         publish::Publishing,
@@ -28,6 +29,7 @@ pub(super) struct Parts {
     pub loader: Loader,
     pub publishing: Publishing,
     pub files: FileTransfers,
+    pub handovers: Handovers,
     pub reporter: Reporter,
 }
 
@@ -38,6 +40,7 @@ impl Parts {
             loader: Loader::new(size_rule),
             publishing: Publishing::default(),
             files: FileTransfers::default(),
+            handovers: Handovers::default(),
             reporter: Reporter::default(),
         }
     }
@@ -48,6 +51,7 @@ impl Parts {
         self.loader.start_session();
         self.publishing = Publishing::default();
         self.files = FileTransfers::default();
+        self.handovers = Handovers::default();
         self.reporter = Reporter::default();
     }
 
@@ -74,6 +78,7 @@ impl Parts {
             sender,
             loader,
             files,
+            handovers,
             ..
         } = self;
         let Publishing {
@@ -82,7 +87,11 @@ impl Parts {
             forgetting,
         } = &mut self.publishing;
         match signal {
-            Signal::KeysChanged(scope) => sender.review_keys_of(scope),
+            Signal::KeysChanged(scope) => {
+                sender.review_keys_of(scope);
+                handovers.note_news();
+            }
+            Signal::ParcelSealed => handovers.note_news(),
             Signal::SnapshotSigned(audience) => sender.note_snapshot(audience),
             Signal::EntrySaved {
                 receipt,
@@ -93,7 +102,10 @@ impl Parts {
             Signal::ItemSaved => sender.note_item_saved(),
             Signal::ItemRejected(id) => sender.note_rejected(id),
             Signal::WaitsChanged => sender.note_sync_wanted(),
-            Signal::SyncAsked => files.note_sync_wanted(),
+            Signal::SyncAsked => {
+                files.note_sync_wanted();
+                handovers.note_sync_wanted();
+            }
 
             Signal::CheckpointMayBeDue(audience) => publisher.consider([audience]),
             Signal::VouchMayBeDue(audience) => vouching.review([audience]),
@@ -174,6 +186,7 @@ impl Parts {
                 self.take_page_ahead(session, circle, None)
             }
             (ToDevice::File(reply), true) => self.files.hear(now_ms, reply),
+            (ToDevice::Handover(reply), _) => self.handovers.hear(reply),
             (ToDevice::Offer(offer), true) if offer.audience == Audience::Store => {
                 self.publishing.publisher.horizon(offer.horizon)
             }

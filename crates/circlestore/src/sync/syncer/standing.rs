@@ -15,6 +15,8 @@ pub(super) struct Outlook<'a> {
     pub parts: &'a Parts,
     /// The device has been revoked, and no relay has yet said what has become of that.
     pub awaits_an_answer: bool,
+    /// It has been shut out, and has yet to deliver the writes that it hands over.
+    pub must_hand_over: bool,
     /// The device must do its share of publishing and vouching before it counts as current.
     pub owes_its_share: bool,
 }
@@ -61,6 +63,7 @@ impl Outlook<'_> {
         } = self.replica;
         if sync_state.revoked
             && !self.awaits_an_answer
+            && !self.must_hand_over
             && !self.replica.is_ahead_of_disk()
             && !session.has_work()
         {
@@ -108,6 +111,7 @@ impl Outlook<'_> {
         } else if session.has_work()
             || self.parts.reporter.keeps_items_pending()
             || self.parts.files.is_busy()
+            || self.parts.handovers.is_busy(session.is_awaited())
             || self.replica.upkeep.shrinker == Shrinker::Shrinking
             || (self.owes_its_share && self.parts.publishing.publisher.is_busy())
             || self.replica.upkeep.merger.holds_up(self.owes_its_share)

@@ -300,6 +300,16 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Waits until an item is `applied`, `lost` or `rejected`, or is `saved` with the error `NoVerdict`. */
     suspend fun verdict(id: String): OutboxItem = dispatched { core.verdict(id) }
 
+    /** Makes a write that `circlestore_handovers` lists, in its author's name. It takes a manager, or an admin for the store. */
+    suspend fun acceptHandover(id: String): String = dispatched { core.acceptHandover(id) }
+
+    /** Turns a hand-over down for everyone who has it. */
+    suspend fun dismissHandover(id: String): String = dispatched { core.dismissHandover(id) }
+
+    /** Has relays take no hand-overs from these users or devices while they are revoked. Call it before revoking a stolen phone. */
+    suspend fun forbidHandovers(users: List<String> = emptyList(), devices: List<String> = emptyList()): Unit =
+        dispatched { core.forbidHandovers(users, devices) }
+
     /** Makes a rejected write again, once this user has the right back. The new write takes its place. */
     suspend fun retry(id: String): String = dispatched { core.retry(id) }
 
