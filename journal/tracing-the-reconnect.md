@@ -14,26 +14,27 @@ In the first trace 2,037 took over a second. There were five causes, and each co
 | --- | --- | --- |
 | **The generator starved itself.** About 70 threads of returning devices each decided the revocation and 3,500 openings. | Threads stood queued for 37 cores, and woke up to 4 s late. A write also waited for its device's turn at a large message. | Fewer such threads, at a lower priority, and more for the apps on screen. A write is sent during that wait. This is no gain of the product's. |
 | **Queued writes kept getting in while every live device was behind.** The lag counted only if a third of all subscribers were behind, and most subscribers were returning. | 1,180 of a relay's 1,350 live sessions were behind for 10 s. About 2,500 in all were then advised to load. | The comparison is with live sessions. While urgent work waits for turns, queued writes get the slowest pace, and they are verified in a class of their own. |
-| **The supervisor's device opened epochs that nobody waited for.** Each of her circles needs one, so that the revoked may erase their keys. Once one was due, up to 127 that were not went with it. | She made 750 of the 955 slow writes in the second trace. A relay throttled her, and so read no acknowledgements either. | With more than eight to make, they go one at a time, and make way for the app's writes. |
+| **The supervisor's device opened epochs that nobody waited for.** Each of her circles needs one, so that the revoked may erase their keys. Once one was due, up to 127 that were not went with it. | She made 750 of the 955 slow writes in the second trace. A relay throttled one user's entries, probably hers. It reads no acknowledgements meanwhile. | With more than eight to make, they go one at a time, and make way for the app's writes. |
 | **The revocation itself.** It is decided by the sequencer, then by each relay, then by each device. | With no crowd at all, on a busy machine, writes waited 2 s and the admin's 8 s. | See below. |
 | **Refused outboxes were sent whole, again and again.** | Up to 7,000 entries a second, in waves 8 s apart, of which a few hundred got in. | After a long `Busy` a device tries one entry. A device that is let in gets 16 in a row. Refusals as `OutOfOrder` fell from about 1,500 a second to under 60, once all had their keys. |
 
 For the revocation, a pass over the store's devices now reads only the first fields of each, and a lookup starts in one of 4,096 buckets. The check for a circle's last keys stops at the first member who has them.
-The admin's table of members is changed by its differences. The sequencer's time for the opening fell from 138 ms to 67–79, and a relay's for following both entries from 215–264 ms to 105–173.
+The admin's table of members is changed by its differences. The sequencer's time for the opening fell from 138–228 ms to 67–84, and a relay's for following both entries from 180–264 ms to 105–212.
 Deciding the revocation still takes the sequencer about 250 ms.
 
 ## Measured
 
 | | before | the generator's change alone | all but the openings and the retries | all | all, with the patch below |
 | --- | --- | --- | --- | --- | --- |
-| visible p99, the worst class | 65 s | not measured | 23 s | 1.3 s | 2.2 s |
-| saved p99 | 64 s | not measured | 22 s | 1.9 s | 2.4 s |
-| writes of those who stayed that took over 1 s | 2,037 | not measured | 955 | 203 | 266 |
-| all have read to the head | not measured | not measured | not measured | 27 s | 34 s |
-| and have had their queued writes saved: half; all | 34 s; 61 s | not measured | 66 s; 106 s | 22 s; 49 s | 22 s; 41 s |
+| visible p99, the worst class | 65 s | 14 s | 23 s | 1.3 s | 2.2 s |
+| saved p99 | 64 s | 13 s | 22 s | 1.9 s | 2.4 s |
+| writes of those who stayed that took over 1 s | 2,037 | 737 | 955 | 203 | 266 |
+| all have read to the head | not measured | 29 s | not measured | 27 s | 34 s |
+| and have had their queued writes saved: half; all | 34 s; 61 s | 31 s; 55 s | 66 s; 106 s | 22 s; 49 s | 22 s; 41 s |
 
 The first column was worse than [three runs of the same code](scheduler.md#three-alternating-runs) without the trace, since the supervisor's load was given up and begun again. In the third, the host took 12 of the 32 cores.
-The product's changes were not timed one by one. **The targets of 1 s, 0.25 s and 25 s are still missed.**
+So the product's gain is that from the second column to the fourth. Its changes were not timed one by one.
+In the second column the supervisor made 535 of the 737 slow writes. **The targets of 1 s, 0.25 s and 25 s are still missed.**
 
 Single runs of two other cases did not move. The burst's longest wait was 32 s. The calm peak on one core for each relay had a visible p99 of 76 ms for the store's writes, and 28 ms for the circles'.
 
