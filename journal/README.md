@@ -24,6 +24,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Restoring whole, and at any size](restoring.md) | current |
 | [Write rules](write-rules.md) | current |
 | [Undoing a delete](undoing.md) | current |
+| [Retiring old rows](retiring.md) | current |
 | [The loss window, and what else was measured in positions](loss-window.md) | current |
 | [The digest of an audience](digest.md) | current |
 | [Local tables and search indexes](search-indexes.md) | current |

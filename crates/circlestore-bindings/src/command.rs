@@ -251,6 +251,15 @@ pub enum Command {
     },
 
     File(crate::FileCommand),
+    /// Takes the next step of the job with this name.
+    StepArchiveJob {
+        job: String,
+        request: crate::ArchiveRequest,
+    },
+    /// Gives it up.
+    EndArchiveJob {
+        job: String,
+    },
 
     /// Only where there is a file system.
     #[cfg(feature = "native")]

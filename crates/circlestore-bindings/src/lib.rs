@@ -8,6 +8,7 @@
 //! [`Follower`] tells a host with no threads, such as a browser, what to do with its socket and its
 //! timer.
 
+mod archives;
 mod audit;
 mod auditor;
 mod awaited;
@@ -30,6 +31,7 @@ mod session;
 mod value;
 mod waiters;
 
+pub use archives::{ArchiveRequest, ArchiveStep, Retired};
 pub use audit::{Log, LogEntry, LogRequest, LoggedChange};
 pub use auditor::Auditor;
 pub use command::Command;

@@ -32,6 +32,7 @@ pub enum Reply {
     FeedPage(FeedPage),
     Files(Vec<FileStatus>),
     FilePart(FilePart),
+    ArchiveStep(Box<crate::ArchiveStep>),
     Position(u64),
     /// In Unix milliseconds.
     Time(Option<u64>),
@@ -198,12 +199,18 @@ impl From<WriteId> for Reply {
     }
 }
 
-impl From<circlestore::Undone> for Reply {
+impl From<circlestore::Undone> for Undone {
     fn from(undone: circlestore::Undone) -> Self {
-        Self::Undone(Undone {
+        Self {
             writes: undone.writes.iter().map(ToString::to_string).collect(),
             left: undone.left.map(|it| it as u64),
-        })
+        }
+    }
+}
+
+impl From<circlestore::Undone> for Reply {
+    fn from(undone: circlestore::Undone) -> Self {
+        Self::Undone(undone.into())
     }
 }
 

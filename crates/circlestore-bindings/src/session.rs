@@ -8,8 +8,8 @@ use circlestore::{
 };
 
 use crate::{
-    Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, awaited::AwaitedItems,
-    files::FileReads, reply::to_json,
+    Command, Failure, Identity, Notice, OutboxItem, Reply, Rows, Tell, archives::ArchiveJobs,
+    awaited::AwaitedItems, files::FileReads, reply::to_json,
 };
 
 /// One app's use of a device: its open transaction and its live queries. It stays on the thread
@@ -21,6 +21,7 @@ pub struct AppSession {
     pause: Option<WatchPause>,
     awaited: AwaitedItems,
     file_reads: FileReads,
+    archive_jobs: ArchiveJobs,
     tell: Tell,
     _events: Subscription,
 }
@@ -41,6 +42,7 @@ impl AppSession {
             pause: None,
             awaited,
             file_reads: FileReads::default(),
+            archive_jobs: ArchiveJobs::default(),
             tell,
             _events,
         }
@@ -148,6 +150,11 @@ impl AppSession {
             Command::Unwatch { watch } => drop(self.watches.remove(&watch)),
             Command::OutboxItem { id, reached } => return self.outbox_item(parse(&id)?, reached),
             Command::File(command) => return self.file_reads.run(&self.device, command),
+            Command::StepArchiveJob { job, request } => {
+                let step = self.archive_jobs.step(&self.device, job, request)?;
+                return Ok(Reply::ArchiveStep(step.into()));
+            }
+            Command::EndArchiveJob { job } => self.archive_jobs.end(&job),
             other => {
                 return call(
                     &ticket.map_or(self.device.clone(), |it| self.device.with_ticket(it)),
@@ -505,6 +512,8 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
         | Command::Step { .. }
         | Command::Commit
         | Command::Rollback
+        | Command::StepArchiveJob { .. }
+        | Command::EndArchiveJob { .. }
         | Command::File(_)
         | Command::OutboxItem { .. }
         | Command::Watch { .. }

@@ -231,6 +231,15 @@ pub enum Command {
     },
     /// Bring back what a write deleted within the store's retention, with its cascades and its nulled references
     Undo(conflicts::Deletion),
+    /// Sync, and move the rows that are older than their table's `keep` to archives, wherever this user may
+    Retire {
+        /// Only count them
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Read retired rows, or bring them back
+    #[command(subcommand)]
+    Archive(crate::archive::ArchiveCommand),
     /// Work with one row
     #[command(subcommand)]
     Row(conflicts::RowCommand),

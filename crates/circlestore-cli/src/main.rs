@@ -5,6 +5,7 @@ mod administration;
 mod advice;
 mod all_devices;
 mod app_schema;
+mod archive;
 mod arguments;
 mod audit;
 mod backup;
@@ -245,6 +246,8 @@ fn run(
         Command::Doctor => doctor::run(&folder, output),
         Command::Outbox { all } => status::outbox(&folder.open()?, all, output),
         Command::Conflicts { command } => conflicts::run(&folder.open()?, command, output),
+        Command::Retire { dry_run } => archive::retire(&folder.open()?, dry_run, output),
+        Command::Archive(command) => archive::run(&folder.open()?, command, output),
         Command::Undo(which) => conflicts::undo(&folder.open()?, which, output),
         Command::Row(command) => conflicts::move_row(&folder.open()?, command, output),
         Command::Handover(command) => handover::run(&folder.open()?, command, output),

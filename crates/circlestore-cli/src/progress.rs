@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use circlestore::{Audience, CopyProgress, Device, Event, ItemState};
+use circlestore::{ArchiveProgress, Audience, CopyProgress, Device, Event, ItemState};
 use indicatif::{DecimalBytes, HumanCount, ProgressBar, ProgressDrawTarget, ProgressStyle};
 
 use crate::circle::Names;
@@ -86,6 +86,17 @@ pub fn copy<T>(work: impl FnOnce(&dyn Fn(CopyProgress)) -> T) -> T {
         }
     };
     showing(&bar, || work(&report))
+}
+
+/// Runs a job on archives, with the progress that it reports shown.
+pub fn archives<T>(what: &'static str, work: impl FnOnce(&dyn Fn(ArchiveProgress)) -> T) -> T {
+    if !console::Term::stderr().is_term() {
+        return work(&|_| {});
+    }
+    let bar = ProgressBar::hidden()
+        .with_message(what)
+        .with_style(style(WAITING));
+    showing(&bar, || work(&|it| show(&bar, what, it.done, it.total)))
 }
 
 /// Runs `work`, which moves so many bytes and advances the bar as it goes.

@@ -162,6 +162,8 @@ rules! {
     protected_rows_guard_their_parents: NINE,
     /// A migration that nulls a reference supersedes an earlier delete's record of it, as a write does.
     migrations_supersede: NINE,
+    /// A table can have `keep: N days by COLUMN`, and a part can retire its older rows to an archive.
+    rows_retire: NINE,
     /// The fold files deleted rows, and an undo names them.
     deleted_rows_are_state: SEVEN,
     /// The store's summary also lists the tables with an audience column in which its part inserts or updates.

@@ -65,6 +65,24 @@ pub enum Error {
         "these conflicts cannot be restored: {0}; make the change by hand from their content, and dismiss them"
     )]
     CannotRestore(&'static str),
+    /// An archive's rows cannot be brought back.
+    #[error(
+        "the archive cannot be restored: {0}; its rows can still be queried, and inserted by hand"
+    )]
+    CannotRestoreArchive(String),
+    /// An archive's file does not hold what the log says.
+    #[error(
+        "the file of the archive {0} does not have the rows that were retired to it; have an admin look at who made it"
+    )]
+    BadArchive(WriteId),
+    /// No audience in view has this archive.
+    #[error("there is no archive {0}; sync, and take an id from circlestore_archives")]
+    UnknownArchive(WriteId),
+    /// A query of archives is bounded by something that is no time.
+    #[error(
+        "{0:?} is not a time; give one such as 2027-01-31 or 2027-01-31T08:00:00Z, or Unix seconds"
+    )]
+    NotATime(String),
     /// A rejected write cannot be made again.
     #[error("this item cannot be retried: {0}")]
     CannotRetry(&'static str),
@@ -200,13 +218,18 @@ impl Error {
             Self::NotAMember { .. } => "NotAMember",
             Self::NoSuchConflict(_) => "NoSuchConflict",
             Self::UnknownCursor => "UnknownCursor",
-            Self::CannotRestore(_) => "CannotRestore",
+            Self::CannotRestore(_) | Self::CannotRestoreArchive(_) => "CannotRestore",
+            Self::BadArchive(_) => "BadArchive",
+            Self::UnknownArchive(_) => "UnknownArchive",
             Self::CannotRetry(_) => "CannotRetry",
             Self::NothingToUndo { .. } => "NothingToUndo",
             Self::CannotMove { .. } => "CannotMove",
             Self::InvalidText => "InvalidText",
             Self::IndexIncomplete(_) => "TooCostly",
-            Self::InvalidSql(_) | Self::TooDeep | Self::WrongParameters { .. } => "InvalidSql",
+            Self::InvalidSql(_)
+            | Self::TooDeep
+            | Self::WrongParameters { .. }
+            | Self::NotATime(_) => "InvalidSql",
             Self::SqlNotAllowed(_) => "SqlNotAllowed",
             Self::BadLocal(crate::BadLocal::Syntax(_)) => "InvalidSql",
             Self::BadLocal(_) => "BadLocalSchema",

@@ -17,6 +17,7 @@
 //! - `rows` owns the state and the transaction, and lends each of these what it needs.
 //! - `state` is what they all keep in SQLite.
 
+mod archive;
 mod capture;
 mod checkpoint;
 mod dialect;
@@ -40,9 +41,14 @@ mod settlement;
 mod short_identities;
 mod state;
 mod sum;
+mod unix_time;
 mod value;
 mod verdict;
 
+pub use archive::{ArchiveStep, ArchivedRow, Offer};
+pub use capture::archives::{
+    ArchiveContent, ArchiveQuery, Archives, Batch, DueRows, NamedRow, TimeRange,
+};
 pub use capture::{
     Amounts, ChangedLater, ChangedRows, Comparison, Counterpart, DeletedKeys, EarlierForm,
     LeftKeys, LooseRow, LooseRows, LostChange, LostChanges, MadeFor, MigratedTables, Overlap,
@@ -58,7 +64,10 @@ pub use checkpoint::{ChunkSource, Export, Import, ImportMode, ImportStep, Publis
 pub use entropy::Entropy;
 pub use error::{Error, Result};
 pub use existing::{CopiedDigest, CopyPlan, ExistingDatabase, RowBatch, RowCopy};
-pub use fold::{Access, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative, Undo};
+pub use fold::{
+    Access, ArchiveRights, FoldInput, LaterWrites, NoRosters, RosterView, ShownRows, Tentative,
+    Undo,
+};
 pub use identity::{Born, Identities, Identity, IdentityList, KeptIdentity};
 pub use key::ReplacedParents;
 pub use part::{
@@ -70,6 +79,7 @@ pub use refusal::{BadLocal, StatementRefusal};
 pub use rows::{Rows, rows_read::RowsRead};
 pub use settlement::{Acceptance, HandoverId, Settlement, Settling};
 pub use state::conflicts::NewConflicts;
+pub use state::deletions::archives::Archive;
 pub use state::deletions::forgetting::Expired;
 pub use state::feed::{
     Feed, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage, FeedTable,

@@ -325,6 +325,8 @@ pub enum WritePurpose {
     /// From format 7: its one update continues a value that a refill has begun, and that no write can carry whole. It
     /// loses unless the value so far is this one, as a [`Read`] would hold it.
     Append(Value),
+    /// From format 9: it takes a step in retiring rows, or brings them back.
+    Archive(Box<crate::ArchiveStep>),
 }
 
 /// The records of [deleted rows](crate::UndoPlanner) that a part uses up.
@@ -376,6 +378,14 @@ impl WritePurpose {
         matches!(self, Self::Edit | Self::Refill)
     }
 
+    /// What it does with an archive.
+    pub fn archive_step(&self) -> Option<&crate::ArchiveStep> {
+        match self {
+            Self::Archive(step) => Some(step),
+            _ => None,
+        }
+    }
+
     /// The positions of the conflicts that it takes away.
     pub fn resolved(&self) -> Vec<Position> {
         match self {
@@ -386,7 +396,8 @@ impl WritePurpose {
             | Self::Move
             | Self::Refill
             | Self::Undo(_)
-            | Self::Append(_) => Vec::new(),
+            | Self::Append(_)
+            | Self::Archive(_) => Vec::new(),
         }
     }
 
@@ -404,7 +415,8 @@ impl WritePurpose {
             | Self::Move
             | Self::Refill
             | Self::Undo(_)
-            | Self::Append(_) => Vec::new(),
+            | Self::Append(_)
+            | Self::Archive(_) => Vec::new(),
         };
         for (index, place) in places.into_iter().enumerate() {
             *place = positions.get(index).copied().unwrap_or_default();

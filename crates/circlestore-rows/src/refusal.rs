@@ -6,6 +6,11 @@ pub enum StatementRefusal {
     /// It writes, and was run as a query.
     #[error("a query cannot write; run this statement in a transaction")]
     WriteInQuery,
+    /// It does more than read, and was run on archives.
+    #[error(
+        "archives can only be read; give one SELECT, or restore the archive to change its rows"
+    )]
+    WriteInArchive,
     /// It writes to a table that is not the app's.
     #[error(
         "{0} is not one of the app's tables; change the schema by a migration, and membership by its own calls"

@@ -189,6 +189,7 @@ impl FeedCopy {
             table,
             before,
             after,
+            ..
         }: FeedChange,
     ) -> Checked {
         let named =

@@ -25,6 +25,7 @@
 //!   most once and that none is stranded. One seed in five plays it.
 //! - `tokens` gives every row a token of its own, and checks that no write reaches another row under a reused key.
 //!   It has seeds of its own.
+//! - `retiring` moves old rows to archives under faults, and checks that each row is in just one place. One seed in ten plays it.
 //! - `feeding` keeps a copy of each device's rows from its change feed, in every story of one seed in eleven.
 //! - `mutants` drops one rule at a time from the real source, to show that the checker notices.
 //!
@@ -58,6 +59,7 @@ mod regressions;
 mod remedies;
 
 mod restoring;
+mod retiring;
 mod rival_admins;
 mod sharing_files;
 mod stage;

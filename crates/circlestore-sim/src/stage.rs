@@ -40,12 +40,14 @@ pub struct Player {
     pub is_welcome: bool,
     /// The relay has sent it away as suspended, since it was last asked to become current.
     is_refused: bool,
+    /// How often its process has ended.
+    pub crashes: u32,
     /// Its disk has been put back to an older image.
     was_restored: bool,
     /// One of the next writes of its syncer finds the disk full.
     is_short_of_room: bool,
     disk: Disk,
-    dice: Arc<Dice>,
+    pub dice: Arc<Dice>,
     rules: CheckpointRules,
     /// What its app says whenever it opens the device.
     app_schema: Option<u32>,
@@ -155,6 +157,7 @@ impl Stage {
             is_gone: false,
             is_welcome: false,
             is_refused: false,
+            crashes: 0,
             was_restored: false,
             is_short_of_room: false,
             disk,
@@ -462,6 +465,7 @@ impl Stage {
         self.diary.note(|| format!("r{index} crashes"));
         let player = &mut self.players[index];
         let image = player.disk.halt();
+        player.crashes += 1;
         player.was_restored |= older.is_some();
         player.disk = Disk::holding(older.unwrap_or_else(|| image.clone()));
         player.device = Device::open_in(player.disk.storage(), player.dice.clone())?;

@@ -48,6 +48,7 @@ errors! {
     // Why this device refused a statement or a commit.
     NotAMember CircleReloading StoreReloading ReferenceOutsideAudience KeyIsImmutable WriteTooLarge
     UnknownCursor NoSuchHandover CannotAccept
+    BadArchive UnknownArchive
     NoSuchConflict NothingToUndo CannotRestore CannotRetry CannotMove InvalidSql InvalidText SqlNotAllowed RolledBack
     // Why an outbox item never entered the log.
     AccessLost UnknownUser Superseded LastAdmin InviteEnded TooManyDevices WouldDestroy

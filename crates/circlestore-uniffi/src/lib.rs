@@ -6,6 +6,7 @@
 //! calls back into the app either: events and live queries are pulled, so app code never runs under
 //! the device's lock.
 
+mod archives;
 mod calls;
 mod device;
 mod error;

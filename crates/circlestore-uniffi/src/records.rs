@@ -179,6 +179,7 @@ replies! {
     Identity: Reply::Identity(identity) => identity,
     Invitation: Reply::Invitation(invitation) => invitation,
     Undone: Reply::Undone(undone) => undone,
+    bindings::ArchiveStep: Reply::ArchiveStep(step) => *step,
     bindings::FeedPage: Reply::FeedPage(page) => page,
     Vec<bindings::FileStatus>: Reply::Files(files) => files,
     Status: Reply::Status(status) => status.into(),

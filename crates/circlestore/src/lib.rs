@@ -42,6 +42,10 @@ mod states;
 mod storage;
 mod sync;
 
+pub use api::archives::{
+    ArchiveJob, ArchiveProgress, ArchiveReading, ArchiveRestore, JobStep, Retired, RetiredRows,
+    Retiring,
+};
 pub use api::confirming::Confirmation;
 pub use api::destruction::Allow;
 pub use api::device::Device;
@@ -66,7 +70,7 @@ pub use circlestore_protocol::{
 pub use circlestore_rows::RowsRead;
 pub use circlestore_rows::{
     AppCounters, Entropy, FeedBatch, FeedChange, FeedColumn, FeedCursor, FeedKind, FeedPage,
-    FeedTable, LoggedChange, NewConflicts, Onto, ResultSet, Value, schema,
+    FeedTable, LoggedChange, NamedRow, NewConflicts, Onto, ResultSet, TimeRange, Value, schema,
 };
 #[cfg(feature = "encryption")]
 pub use encryption::FolderKey;

@@ -9,7 +9,8 @@ from contextlib import asynccontextmanager, suppress
 from datetime import timedelta
 from typing import Literal, Self, TypedDict, Unpack
 
-from . import tables_read
+from . import archives, tables_read
+from .archives import OnProgress
 from .awaiting import outcome_of
 from .generated import circlestore_uniffi as core
 from .generated import native
@@ -264,6 +265,28 @@ class Device:
     ) -> core.Log:
         """Asks a relay who changed an audience's rows, a table's or one row, as far as this device has synced."""
         return await self._core.log_values(audience, table, native.for_uniffi(key, core.Value), after, limit)
+
+    async def retire(self, *, dry_run: bool = False, on_progress: OnProgress | None = None) -> core.Retired:
+        """Syncs, and moves the rows that are older than their table's `keep` to archives, wherever this user may."""
+        return (await archives.finish(self._core.retiring_job(dry_run), on_progress)).retired
+
+    async def query_archives(
+        self,
+        sql: str,
+        parameters: Sequence[Value] = (),
+        *,
+        circle: str | None = None,
+        start: str | None = None,
+        end: str | None = None,
+        on_progress: OnProgress | None = None,
+    ) -> list[Row]:
+        """Runs one query of the retired rows whose times are from `start` to `end`. It fetches the archives that it needs."""
+        job = self._core.archive_query_job(sql, native.for_uniffi(parameters, core.Value), circle, start, end)
+        return archives.as_rows((await archives.finish(job, on_progress)).rows)
+
+    async def restore_archive(self, archive: str) -> core.Undone:
+        """Queues the write that brings back all the rows of an archive, by its id in `circlestore_archives`."""
+        return (await archives.finish(self._core.archive_restore_job(archive), None)).undone
 
     async def put_file(self, content: bytes | bytearray | memoryview | Folder) -> str:
         """Stores these bytes, or the file at this path, with no network. Returns the reference to write into a row."""

@@ -184,6 +184,18 @@ class Blocking(RelayCase):
         self.assertEqual(([self.ada.verdict(write).state for write in undone.writes], undone.left), (["applied"], 0))
         self.assertEqual(self.ada.query("SELECT value FROM item"), [{"value": 1}])
 
+    def test_old_rows_are_retired_queried_and_restored(self):
+        self.ada.verdict(self.ada.migrate("CREATE TABLE shift (day TEXT PRIMARY KEY) /* keep: 9 days by day */"))
+        self.ada.execute("INSERT INTO shift VALUES ('2020-03-01'), ('2020-04-01'), (date())")
+        told = []
+        self.assertEqual(self.ada.retire(on_progress=lambda *counts: told.append(counts)).retired, 2)
+        self.assertEqual((told[-1], len(self.ada.query("SELECT * FROM shift"))), ((2, 2), 1))
+        self.assertEqual(self.ada.query_archives("SELECT * FROM shift", end="2020-03-31"), [{"day": "2020-03-01"}])
+        [archive] = self.ada.query("SELECT id FROM circlestore_archives")
+        self.ada.verdict(self.ada.restore_archive(archive["id"]).writes[0])
+        self.assertEqual(len(self.ada.query("SELECT * FROM shift")), 3)
+        self.assertRaises(CirclestoreError.UnknownArchive, self.ada.restore_archive, archive["id"])
+
     def test_a_reader_gets_a_moved_row_and_hears_of_its_removal(self):
         heard = []
         bo = self.join("Bo", on_event=heard.append)

@@ -1,5 +1,6 @@
 /** What both entry points export beside `create`, `join`, `open` and `erase`. */
 
+export type { ArchiveOptions, ArchiveQueryOptions, Retired } from "./archives.js";
 export type { Device } from "./device.js";
 export * from "./error.js";
 export type { FeedBatch, FeedChange, FeedColumn, FeedPage, FeedTable } from "./feed.js";

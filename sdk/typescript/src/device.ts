@@ -1,3 +1,4 @@
+import { type ArchiveOptions, type ArchiveQueryOptions, finishJob, type Retired } from "./archives.js";
 import { CirclestoreError } from "./error.js";
 import { decodeFeedPage, type FeedPage } from "./feed.js";
 import {
@@ -40,6 +41,10 @@ export class Device {
   readonly #turns = new Turns();
   readonly #fileCall: FileCall = (call, fields) => this.#run("file", { call, ...fields });
   readonly #transfers = new FileTransfers(this.#fileCall, () => this.sync());
+  readonly #forJobs = {
+    run: <V>(command: string, fields: object) => this.#run<V>(command, fields),
+    sync: () => this.sync(),
+  };
   #closing?: Promise<void>;
   #idleRollbacks = 0;
   #writes = 0;
@@ -150,6 +155,26 @@ export class Device {
     options: { audience?: string; ontoPresentRows?: boolean } = {},
   ): Promise<T.Undone> {
     return this.#run("undoDelete", { write }, options);
+  }
+
+  /** Syncs, and moves the rows that are older than their table's `keep` to archives, wherever this user may. */
+  async retire(options: ArchiveOptions & { dryRun?: boolean } = {}): Promise<Retired> {
+    return (await finishJob(this.#forJobs, { call: "retire" }, options)).retired;
+  }
+
+  /** Runs one query of retired rows. It fetches the archives that it needs, and then fails as `sync` does. */
+  async queryArchives<R = T.Row>(
+    sql: string,
+    parameters: readonly T.Parameter[] = [],
+    options: ArchiveQueryOptions = {},
+  ): Promise<R[]> {
+    const fields = { call: "queryArchives", sql, parameters: parameters.map(encodeValue) };
+    return decodeRows<R>((await finishJob(this.#forJobs, fields, options)).rows);
+  }
+
+  /** Queues the write that brings back all the rows of an archive, by its id in `circlestore_archives`. */
+  async restoreArchive(archive: string): Promise<T.Undone> {
+    return (await finishJob(this.#forJobs, { call: "restoreArchive", archive }, {})).undone;
   }
 
   /** Moves a row and its descendants to another audience. `key` is its primary key without the audience. */

@@ -47,6 +47,8 @@ export type CommitErrorName =
   | "FileGone"
   | "FileNotShared"
   | "UnreadableFile"
+  | "BadArchive"
+  | "UnknownArchive"
   | "NothingToUndo"
   | "CannotRestore"
   | "CannotRetry"

@@ -34,7 +34,7 @@ export interface FeedBatch {
 export interface FeedChange {
   audience: string;
   table: string;
-  change: "insert" | "update" | "delete";
+  change: "insert" | "update" | "delete" | "retired";
   before: Row | null;
   after: Row | null;
 }

@@ -429,6 +429,23 @@ for (const [platform, start] of Object.entries({ Node: inNode, Chromium: inBrows
         return [left, await ada.query("SELECT nurse FROM claim"), await nameOf(ada.undoDelete(write))];
       }));
 
+    test("old rows are retired, another device queries them, and they are restored once", () =>
+      returns([2, [2, 2], 1, [{ day: "2020-03-01" }], 3, "UnknownArchive"], async ({ ada, bo, nameOf }) => {
+        await ada.verdict(
+          await ada.migrate("CREATE TABLE rota (day TEXT PRIMARY KEY) /* keep: 9 days by day */"),
+        );
+        await ada.execute("INSERT INTO rota VALUES ('2020-03-01'), ('2020-04-01'), (date())");
+        let told;
+        const { retired } = await ada.retire({ onProgress: (...counts) => (told = counts) });
+        await bo.sync();
+        const left = await bo.query("SELECT * FROM rota");
+        const march = await bo.queryArchives("SELECT * FROM rota", [], { to: "2020-03-31" });
+        const [{ id }] = await ada.query("SELECT id FROM circlestore_archives");
+        await ada.verdict((await ada.restoreArchive(id)).writes[0]);
+        const all = await ada.query("SELECT * FROM rota");
+        return [retired, told, left.length, march, all.length, await nameOf(ada.restoreArchive(id))];
+      }));
+
     test("a rejected write is retried once its author is back in the circle, and once only", () =>
       returns(["AccessLost", "applied", "UnknownItem"], async ({ ada, bo, nameOf }) => {
         await ada.sync();

@@ -94,7 +94,7 @@ fn execute(
     })
 }
 
-fn show_rows(rows: &ResultSet, output: Output) -> Result<()> {
+pub fn show_rows(rows: &ResultSet, output: Output) -> Result<()> {
     if rows.rows.is_empty() {
         output.text("No rows.")
     } else {

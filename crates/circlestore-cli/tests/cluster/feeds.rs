@@ -27,6 +27,7 @@ fn postgresql_stays_equal_to_the_device() {
         through_kills,
         through_migrations_and_lost_access,
         through_a_load,
+        through_retirings,
         through_a_recovery_and_a_restored_folder,
         with_odd_names_and_values,
         as_the_guide_says,
@@ -258,6 +259,57 @@ fn through_a_load(target: &Target) {
         target.rows("SELECT id FROM note ORDER BY 1"),
         ["2", "3", "5"]
     );
+}
+
+fn through_retirings(target: &Target) {
+    let kept = SCHEMA
+        .replace(
+            "body TEXT)",
+            "body TEXT, day TEXT DEFAULT '2020-01-01') /* keep: 1 day by day */",
+        )
+        .replace(
+            "circles, id INTEGER,",
+            "circles, id INTEGER, day TEXT DEFAULT '2020-01-01' /* keep: 1 day by day */,",
+        );
+    let agency = Agency::new(&kept, &["--retention=1s"]);
+    let (ada, ben, team) = (&agency.ada, &agency.ben, &agency.team);
+    let retire = |body: &str| {
+        agency.write(&format!("INSERT INTO item (id, body) VALUES (1, '{body}'); INSERT INTO note (circle, id, item) VALUES ('{team}', 1, 1)"));
+        ada.ok(&["retire"]);
+    };
+    let retired = || {
+        target.rows("SELECT table_name, content ->> 'body' FROM circlestore_retired ORDER BY 1, 2")
+    };
+    target.once(ben).ok();
+    retire("read");
+    target.once(ben).ok();
+    assert_eq!(retired(), ["item|read", "note|"]);
+
+    // The same keys again, and Ben's device never reads of them.
+    retire("loaded");
+    let missed = ada.status()["position"].as_u64();
+    agency.write("WITH RECURSIVE n (i) AS (SELECT 10 UNION ALL SELECT i + 1 FROM n WHERE i < 3000) INSERT INTO item SELECT i, NULL, NULL FROM n");
+    let keeper = ada.link("keeper").spawn(&["keeper"]);
+    (0..3).for_each(|_| agency.write("UPDATE item SET body = hex(randomblob(75))"));
+    eventually("the log is trimmed", || {
+        ada.ok(&["log", "item", "1"])["after"].as_u64() >= missed
+    });
+    keeper.kill();
+    target.once(ben).ok();
+    let all = ["item|loaded", "item|read", "note|", "note|"];
+    assert_eq!(retired(), all);
+    assert_eq!(target.rows("SELECT count(*) FROM item WHERE id = 1"), ["0"]);
+    target.rows("DROP TABLE circlestore_retired");
+    target.once(ben).ok();
+    assert_eq!(retired(), all);
+
+    let drop = agency
+        .site
+        .file("drop.sql", "ALTER TABLE item DROP COLUMN body");
+    assert_eq!(ada.change(&["migrate", &drop]), "applied");
+    assert_eq!(ada.change(&["circle", "remove", "team", "ben"]), "applied");
+    target.once(ben).ok();
+    assert_eq!(retired(), ["item|", "item|"]);
 }
 
 fn through_a_recovery_and_a_restored_folder(target: &Target) {

@@ -49,6 +49,11 @@ fn the_guide_to_undoing_a_delete_is_true() {
 }
 
 #[test]
+fn the_guide_to_retiring_rows_is_true() {
+    follow(include_str!("../../../../docs/guide/retiring.md"));
+}
+
+#[test]
 fn the_guide_to_moving_rows_is_true() {
     follow(include_str!("../../../../docs/guide/moving-rows.md"));
 }

@@ -42,6 +42,7 @@ mod restoring;
 mod resuming;
 mod resuming_devices;
 mod resuming_whole;
+mod retiring;
 mod rust_guides;
 mod searches;
 mod sharing;

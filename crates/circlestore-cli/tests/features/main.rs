@@ -50,7 +50,8 @@ fn every_feature_works_on_a_cluster() {
         "local-tables",
         "audits",
         "files",
-        "change-feed"
+        "change-feed",
+        "retiring"
     ];
     for (name, guide) in guides {
         let site = Site::new();

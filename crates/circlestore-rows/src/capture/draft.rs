@@ -610,6 +610,8 @@ pub(crate) fn describe(
             listed.extend([r#","change":""#, kind, r#"","content":"#, &content, "}"]);
         };
         let changes: Vec<_> = match listing {
+            // The outbox would keep thousands of keys for each archive.
+            _ if part.terms.purpose.archive_step().is_some() => Vec::new(),
             Listing::AsSent => part.changes_and_reads().collect(),
             Listing::AsMeant => part.own_changes().chain(part.meant_changes()).collect(),
         };

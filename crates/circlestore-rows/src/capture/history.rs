@@ -140,7 +140,10 @@ pub(super) fn named_records(
     let resolved = purpose.resolved().into_iter();
     let resolved = resolved.map(|at| ("circlestore_conflicts", format!(r#"{{"position":{at}}}"#)));
     let undone = undone.map(|it| ("circlestore_deletions", it));
-    undone.into_iter().chain(resolved)
+    let archived = purpose
+        .archive_step()
+        .map(|it| ("circlestore_archives", it.describe()));
+    undone.into_iter().chain(archived).chain(resolved)
 }
 
 impl RowFilter {

@@ -2,6 +2,7 @@
 
 mod accepting;
 mod actions;
+pub(crate) mod archives;
 mod arrivals;
 pub(crate) mod authorizer;
 mod cascades;

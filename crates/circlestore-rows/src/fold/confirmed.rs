@@ -91,8 +91,8 @@ impl Folding<'_> {
             if part.terms.needs_rows && undo.effects.iter().any(may_miss_a_row) {
                 return Ok(None);
             }
-            // A tentative write leaves no marks, and keeps no missed deletes.
-            if part.tells_of_a_loss() {
+            // A tentative write leaves no marks, keeps no missed deletes, and changes no list of archives.
+            if part.tells_of_a_loss() || part.terms.purpose.archive_step().is_some() {
                 return Ok(None);
             }
             // Nor does it check a pedigree.
@@ -176,6 +176,7 @@ impl Folding<'_> {
             writer: Writer::NOBODY,
             later: behind.then_some(&*self.lives),
             footprint: None,
+            retired_at: None,
         };
         Confirmed {
             fold,
@@ -187,6 +188,7 @@ impl Folding<'_> {
             latest: self.tables,
             remains: None,
             retires_keys: false,
+            retires_in: None,
             new_conflicts: self.new_conflicts,
         }
     }
@@ -207,6 +209,8 @@ pub(super) struct Confirmed<'a> {
     pub(super) remains: Option<DeletedParents>,
     /// Whether the entry [retires](crate::state::retired_keys) the keys of the rows that it deletes.
     pub(super) retires_keys: bool,
+    /// The audience whose rows the entry has [retired to an archive](super::archiving).
+    pub(super) retires_in: Option<Audience>,
     new_conflicts: &'a mut Vec<NewConflicts>,
 }
 
@@ -240,7 +244,10 @@ impl Confirmed<'_> {
                 }
                 self.mark_settled(audience, &applied)?;
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
-                self.record(audience, merged).map(Ok)
+                self.follow_archive_step(audience, &applied)?;
+                let merged = self.record(audience, merged)?;
+                self.tell_circles_of_retiring(&merged)?;
+                Ok(Ok(merged))
             }
             Err(failure) => {
                 let kept = part.map(|part| self.fold.as_kept(audience, part, failure.loss));
@@ -386,7 +393,15 @@ impl Confirmed<'_> {
         }
         match self.fold.later {
             _ if edits.is_empty() => {}
-            None => (self.feed).note_edits(self.latest, (audience, self.origin), edits)?,
+            None => {
+                let (fold, retires_all) = (self.fold, self.retires_in == Some(audience));
+                let is_retired = |edit: &RowEdit| {
+                    let table = &catalog.schema()[edit.table];
+                    (edit.deleted())
+                        .is_some_and(|row| retires_all || fold.retires_in_a_circle(table, row))
+                };
+                (self.feed).note_edits(self.latest, (audience, self.origin), edits, is_retired)?
+            }
             // The writes of a circle that is behind would come out of the log's order.
             Some(_) => self.feed.note_unrecorded(connection, audience)?,
         }

@@ -192,9 +192,10 @@ impl Confirmed<'_> {
             return Ok(());
         }
         let (schema, at) = (self.fold.tables.catalog().schema(), self.origin.position);
+        let is_archived = self.retires_in == Some(audience);
         let deleted = (merged.edits.iter())
             .filter_map(|edit| Some((&schema[edit.table], edit.deleted()?)))
-            .filter(|(table, old)| !merged.lives_on(table, old));
+            .filter(|(table, old)| !is_archived && !merged.lives_on(table, old));
         let deleted = deleted
             .chain(merged.replaced_rows(schema, at))
             .map(|(table, row)| {
@@ -207,7 +208,8 @@ impl Confirmed<'_> {
         let cut = merged
             .cut_references(schema, at, deletes_on_disk)
             .map(|(_, it)| (Kind::Update, it));
-        self.file(audience, deleted.chain(cut))
+        let retired = merged.retired.iter().map(|it| (Kind::Retired, it.clone()));
+        self.file(audience, deleted.chain(cut).chain(retired))
     }
 
     /// In format 8, files the keys that rows have left, and gives holders to those that pass.
@@ -277,7 +279,9 @@ impl Confirmed<'_> {
                 )
             };
             let gone = rows().filter(|(table, row, _)| !merged.lives_on(&schema[*table], row));
-            self.file(audience, gone.map(record))?;
+            if self.retires_in != Some(audience) {
+                self.file(audience, gone.map(record))?;
+            }
         }
         Ok(())
     }

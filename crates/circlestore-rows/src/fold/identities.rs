@@ -369,7 +369,9 @@ impl<'a> RowMerge<'a> {
             };
             let is_gone = edit.new.is_none() || self.handed_over.contains(key);
             let is_cut = |new| Deleted::references(table, self.fold.position, old, new).is_some();
-            if !self.set_aside.contains(key) && (is_gone || edit.new.iter().any(is_cut)) {
+            // No record is filed of a row that goes to an archive.
+            let is_kept = self.set_aside.contains(key) || self.is_archiving && edit.new.is_none();
+            if !is_kept && (is_gone || edit.new.iter().any(is_cut)) {
                 let are_wanted = |it: &Reference| is_gone || edit.changes_any(&it.columns);
                 (table
                     .references

@@ -287,8 +287,10 @@ impl Folding<'_> {
                 let (origin, gone) = ReferenceHistory(self.tables.connection())
                     .deaths_at(next)?
                     .ok_or(Error::Damaged("reference_history"))?;
-                self.behind(origin, false)
-                    .follow(circle.into(), &gone, Vec::new())?;
+                let retired_at = ReferenceHistory(self.tables.connection()).retired_at(next)?;
+                let mut behind = self.behind(origin, false);
+                behind.fold.retired_at = retired_at;
+                behind.follow(circle.into(), &gone, Vec::new())?;
                 replay.position = next;
             }
         }

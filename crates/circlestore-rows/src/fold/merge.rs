@@ -28,7 +28,7 @@ use crate::{
     state::{
         catalog::{Catalog, can_cross},
         conflicts::Conflict,
-        deletions::{legacy::vacated::KeyMoves, superseding::Reasserted},
+        deletions::{Deleted, legacy::vacated::KeyMoves, superseding::Reasserted},
         edit::RowEdit,
         reference_history::Gone,
         removed::Removed,
@@ -71,6 +71,8 @@ pub(super) struct RowMerge<'a> {
     /// Whether the part restates rows after a restart, and so is under no write rule. In a circle only a
     /// manager's does.
     pub(super) restates: bool,
+    /// Whether it [retires rows or brings them back](super::archiving), which no write rule governs.
+    pub(super) is_archiving: bool,
     pub(super) is_undisputed: bool,
     pub(super) restated_by: BTreeSet<WriteId>,
     /// For a circle's part that is given back: the store values that it must take as missing.
@@ -108,6 +110,7 @@ pub(super) struct RowMerge<'a> {
     pub(super) foreseen: Vec<Position>,
     pub(super) has_nulled: bool,
     pub(super) set_aside: BTreeSet<Key>,
+    pub(super) retired: Vec<Deleted>,
     is_a_move: bool,
     /// Its inserts are older than any row that has their key, so they must not be merged into it.
     is_an_acceptance: bool,
@@ -135,6 +138,9 @@ pub(super) struct Merged {
     pub(super) has_nulled: bool,
     /// The keys of the rows that it has set aside.
     pub(super) set_aside: BTreeSet<Key>,
+    /// Those of them that have gone with a retired row, and are old enough themselves. They are no conflicts.
+    #[serde(skip)]
+    pub(super) retired: Vec<Deleted>,
     /// Whether its deleted rows live on in another audience, which this one's readers may not read.
     pub(super) is_a_move: bool,
     /// Whether the app's own statements have inserted its rows. It is set only once the log has confirmed it.
@@ -183,6 +189,7 @@ impl<'a> RowMerge<'a> {
             audience,
             strict: terms.strict,
             restates: terms.restates && (audience == Audience::Store || fold.manages(audience)?),
+            is_archiving: terms.purpose.archive_step().is_some(),
             is_undisputed: terms
                 .undisputed
                 .is_some_and(|it| it != crate::Undisputed::Nothing),
@@ -203,6 +210,7 @@ impl<'a> RowMerge<'a> {
             foreseen: Vec::new(),
             has_nulled: false,
             set_aside: BTreeSet::new(),
+            retired: Vec::new(),
             is_a_move: terms.purpose == WritePurpose::Move,
             is_an_acceptance: part.acceptance().is_some(),
             is_an_edit: terms.purpose == WritePurpose::Edit,
@@ -480,6 +488,7 @@ impl<'a> RowMerge<'a> {
             foreseen: self.foreseen,
             has_nulled: self.has_nulled,
             set_aside: self.set_aside,
+            retired: self.retired,
             is_a_move: self.is_a_move,
             removed_keys: self.removed,
             new_keys: self.new_keys,

@@ -18,6 +18,7 @@
 
 mod agenda;
 mod appending;
+pub(crate) mod archiving;
 mod confirmed;
 mod dropped;
 mod erasure;
@@ -73,7 +74,7 @@ pub(crate) use folding::{FoldSavepoint, FoldState, Folding};
 pub use footprint::{Access, LaterWrites, ShownRows};
 pub(crate) use lagging::Replays;
 pub(crate) use permission::user_named_by;
-pub use permission::{NoRosters, RosterView};
+pub use permission::{ArchiveRights, NoRosters, RosterView};
 pub(crate) use rewriting::StoreEffects;
 pub(crate) use row_size::{MigrationBound, is_beyond_a_refill, is_long};
 pub(crate) use shape::check_value;
@@ -153,6 +154,8 @@ struct Fold<'a> {
     later: Option<&'a ValueLifetimes>,
     /// Where its accesses are noted, if undecided writes are concerned.
     footprint: Option<&'a WriteFootprint<'a>>,
+    /// The instant at which the entry has retired rows, once that has applied.
+    retired_at: Option<i64>,
 }
 
 impl<'a> Fold<'a> {
@@ -258,7 +261,9 @@ impl<'a> Fold<'a> {
             || part.is_some_and(|it| it.settlement().is_some())
                 && !self.rules()?.writes_settle_handovers
             || part.is_some_and(|it| !it.identities.is_empty())
-                && !self.rules()?.rows_have_identities;
+                && !self.rules()?.rows_have_identities
+            || part.is_some_and(|it| it.terms.purpose.archive_step().is_some())
+                && !self.rules()?.rows_retire;
         let is_of_format_7 = part.is_some_and(|it| {
             matches!(
                 it.terms.purpose,
@@ -299,6 +304,7 @@ impl<'a> Fold<'a> {
         for position in part.terms.purpose.resolved() {
             self.note_conflicts(audience, position);
         }
+        self.admit_archiving(write, audience, part)?;
         self.make_way()?;
         if (part.terms.undisputed).is_none_or(|it| it == crate::Undisputed::Nothing) {
             self.check_restorable(audience, part)?;
@@ -377,7 +383,8 @@ impl<'a> Fold<'a> {
     ) -> Result<Merged> {
         let part = &*self.whole_changes(audience, part)?;
         let named = self.named_changes(audience, part)?;
-        let undone = self.undone_changes(audience, part)?;
+        let mut undone = self.undone_changes(audience, part)?;
+        undone.extend(self.unarchived_changes(audience, part)?);
         let mut merge = RowMerge::new(self.judging(part), audience, part, reach)?;
         let changes = part
             .changes
@@ -412,7 +419,9 @@ impl<'a> Fold<'a> {
         merge.conflicts.extend(self.carried_over(audience, part)?);
         merge.conflicts.extend(self.overtaken(part));
         merge.permit_resolving(&part.terms)?;
-        self.finish(merge, part)
+        let merged = self.finish(merge, part)?;
+        self.check_retired(audience, part, &merged)?;
+        Ok(merged)
     }
 
     /// The merged rows, if each keeps the rules that SQLite does not check.

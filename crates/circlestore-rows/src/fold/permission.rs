@@ -52,6 +52,46 @@ pub trait RosterView {
     fn is_device_of(&self, _user: UserId, _pedigree: &Pedigree, _position: Position) -> bool {
         false
     }
+
+    /// What the user could do with the audience's archives at `position`. It is not asked for an undecided write.
+    fn archive_rights(
+        &self,
+        _user: UserId,
+        _audience: Audience,
+        _position: Position,
+    ) -> ArchiveRights {
+        ArchiveRights::default()
+    }
+}
+
+/// What one user may do with one audience's archives.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct ArchiveRights {
+    /// Whether she may offer and restore them: as a keeper or an admin of the store, or as a circle's manager.
+    pub offers: bool,
+    /// Whether she may retire the rows of another user's offer, or withdraw it.
+    pub vouches: bool,
+    /// Whether she may retire those of her own, since nobody could vouch for them.
+    pub is_alone: bool,
+}
+
+impl ArchiveRights {
+    /// Those that the rosters give her.
+    pub fn of(rosters: &Rosters, user: UserId, audience: Audience, position: Position) -> Self {
+        let role = rosters.role(user, audience, position);
+        let offers = match audience {
+            Audience::Store => {
+                role.is_some()
+                    && (rosters.store().user(user)).is_some_and(|it| it.may_keep(position))
+            }
+            Audience::Circle(_) => role == Some(Role::Manager),
+        };
+        Self {
+            offers,
+            vouches: offers || audience != Audience::Store && role.is_some(),
+            is_alone: offers && !rosters.could_be_vouched(audience, user, position, position),
+        }
+    }
 }
 
 impl fmt::Debug for dyn RosterView + '_ {
@@ -81,6 +121,15 @@ impl RosterView for Rosters {
 
     fn is_device_of(&self, user: UserId, pedigree: &Pedigree, position: Position) -> bool {
         Rosters::is_device_of(self, user, pedigree, position)
+    }
+
+    fn archive_rights(
+        &self,
+        user: UserId,
+        audience: Audience,
+        position: Position,
+    ) -> ArchiveRights {
+        ArchiveRights::of(self, user, audience, position)
     }
 }
 
@@ -233,6 +282,7 @@ impl RowMerge<'_> {
     fn permit_reaching_circles(&self, table: &Table) -> Result<()> {
         if self.audience == Audience::Store
             && !self.fold.writer.is_admin
+            && !self.is_archiving
             && self.catalog.is_a_guarded_parent(table.id)
             && self.fold.rules()?.protected_rows_guard_their_parents
         {
@@ -363,7 +413,7 @@ impl RowMerge<'_> {
     }
 
     fn rules(&self, table: &Table) -> WriteRules {
-        match self.restates {
+        match self.restates || self.is_archiving {
             true => WriteRules::default(),
             false => table.rules_at(self.fold.position),
         }

@@ -33,6 +33,12 @@ impl Reach {
         // An empty part is how a circle follows the store's deletes, which it may not refuse.
         let purpose = &part.terms.purpose;
         let rows = part.changes.len() + part.conflicts_named() + purpose.undone_rows();
+        let rows = match purpose.archive_step() {
+            Some(crate::ArchiveStep::Retire { rows: offered, .. }) => {
+                rows.saturating_add(*offered as usize)
+            }
+            _ => rows,
+        };
         let is_empty = rows == 0 && purpose.resolved().is_empty();
         let free = match is_empty {
             true => usize::MAX,

@@ -16,7 +16,7 @@ use crate::{
     key::Key,
     schema::{OnDelete, ReferenceId, Table},
     state::{
-        catalog::can_cross, conflicts::Conflict, deleted_parents::parent_keys,
+        catalog::can_cross, conflicts::Conflict, deleted_parents::parent_keys, deletions::Deleted,
         reference_history::Gone, tables::StoredValue,
     },
     value::Row,
@@ -116,9 +116,15 @@ impl RowMerge<'_> {
                     self.note_deaths(table, &row, &mut deaths)?;
                     if removed == Removed::SetAside {
                         let identity = self.identity_of_merged((table, &child), &row)?;
+                        self.set_aside.insert(child);
+                        if self.fold.retires_in_a_circle(table, &row) {
+                            (self.retired).push(
+                                Deleted::row(table, self.fold.position, &row).named(identity),
+                            );
+                            continue;
+                        }
                         let conflict = Conflict::parent_deleted(table, self.fold.position, &row);
                         self.conflicts.push(conflict.meaning(identity));
-                        self.set_aside.insert(child);
                         self.wanted_parents
                             .extend(parent_keys(table, &row, self.fold.position));
                     }

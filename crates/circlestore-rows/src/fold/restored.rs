@@ -35,6 +35,7 @@ pub(super) fn check_padding(part: &OpenedPart, part_count: usize) -> Result<()> 
         | WritePurpose::Dismiss(_)
         | WritePurpose::Refill
         | WritePurpose::Append(_)
+        | WritePurpose::Archive(_)
         | WritePurpose::Move => Ok(()),
     }
 }

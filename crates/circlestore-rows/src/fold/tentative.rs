@@ -40,6 +40,7 @@ pub(crate) fn apply_tentative(
         writer: write.writer(),
         later: None,
         footprint: Some(&footprint),
+        retired_at: None,
     };
     let (verdicts, undo) = fold.show_all(write, lost_before)?;
     if !verdicts.applied() {
@@ -61,6 +62,7 @@ pub(crate) fn try_out(tables: Tables<'_>, write: &FoldInput<'_>) -> Result<Verdi
         writer: write.writer(),
         later: None,
         footprint: None,
+        retired_at: None,
     };
     let (verdicts, undo) = fold.show_all(write, &|_| false)?;
     undo.take_off(tables)?;

@@ -30,6 +30,7 @@ pub(crate) fn is_tied_after(tables: Tables<'_>, circle: CircleId, cut: Position)
         HistoryPage::Died { .. } | HistoryPage::Undone { .. } => deaths.extend([position]),
         HistoryPage::Remains(..)
         | HistoryPage::Reborn(_)
+        | HistoryPage::Retired(_)
         | HistoryPage::Told(_)
         | HistoryPage::Succeeded(_) => {}
     })?;

@@ -153,6 +153,11 @@ impl Rows {
         RestorePlanner::new(self.tables())
     }
 
+    /// Lists archives, and drafts the writes that retire rows or bring them back.
+    pub fn archives(&self) -> crate::Archives<'_> {
+        crate::Archives::new(self.tables())
+    }
+
     /// Plans the writes that bring back what a write deleted.
     pub fn undo_planner(&self) -> UndoPlanner<'_> {
         UndoPlanner::new(self.tables())

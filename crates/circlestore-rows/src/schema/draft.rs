@@ -138,6 +138,8 @@ pub(super) struct DraftTable {
     pub notes: Vec<(Difference, Option<ColumnId>)>,
     /// Whether its definition says who may write it, if only that anyone may.
     pub states_rules: bool,
+    /// The same for `keep`.
+    pub states_keep: bool,
     /// The columns that a migration has filled from others.
     pub computed: BTreeSet<ColumnId>,
 }

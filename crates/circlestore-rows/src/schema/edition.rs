@@ -9,17 +9,24 @@
 //! store format, which relays check. Without that, the line is simply wrong.
 
 use super::parse::{annotation::Annotation, source::SchemaSource};
-use crate::schema::MergeRule;
+use crate::schema::{MergeRule, problem::Problem};
 
 /// The edition of definitions that name none.
 const FIRST: u32 = 1;
+/// The edition of `keep: N days by COLUMN`.
+const WITH_KEEPS: u32 = 2;
 const LINE_START: &str = "PRAGMA circlestore_edition = ";
 
 /// The edition of the schema rules that this library has.
 fn latest() -> u32 {
     MergeRule::all()
         .map(MergeRule::edition)
-        .fold(FIRST, u32::max)
+        .fold(WITH_KEEPS, u32::max)
+}
+
+/// Whether the text names an edition in which a table can be kept for some days.
+pub(super) fn has_keeps(sql: &str) -> bool {
+    split_line(sql).is_some_and(|(edition, _)| edition >= WITH_KEEPS)
 }
 
 /// The edition that definitions name, and the text after that line. Only this exact spelling at the
@@ -54,12 +61,15 @@ fn needed_by(source: &SchemaSource) -> u32 {
     let edition = |(_, annotation)| match annotation {
         Annotation::Merge(rule) => rule.edition(),
         Annotation::MergeInserts | Annotation::Write(_) | Annotation::KeepVersions => FIRST,
+        Annotation::KeepDays(..) | Annotation::KeepForever => WITH_KEEPS,
     };
+    // Without the line, a misspelt one would pass for prose.
+    let is_misspelt = (source.problems.iter()).any(|it| matches!(it.1, Problem::BadKeep(_)));
     source
         .whole()
         .annotations()
         .map(edition)
-        .fold(FIRST, u32::max)
+        .fold(if is_misspelt { WITH_KEEPS } else { FIRST }, u32::max)
 }
 
 fn with_line(sql: &str, needed: u32) -> String {

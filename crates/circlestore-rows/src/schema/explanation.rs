@@ -246,6 +246,30 @@ impl Problem {
                 RULE_IGNORED,
                 "let `write: author(COLUMN)` name one column that is `TEXT REFERENCES circlestore_users`, or set other rules",
             ),
+            Self::BadKeep(words) => unsupported(
+                &format!("`{words}` is not a rule"),
+                RULE_IGNORED,
+                "write `keep: N days by COLUMN`, with a whole number up to 65535, or reword the comment",
+            ),
+            Self::BadKeepColumn(obstacle) => unsupported(
+                &format!("the column by which `{subject}` is kept {obstacle}"),
+                RULE_IGNORED,
+                "let one `keep: N days by COLUMN` name a stored column, or end the rule with `keep: forever` after SET RULES",
+            ),
+            Self::OutlivesItsParent(parent, days) => unsupported(
+                &format!(
+                    "retiring rows of `{parent}` would cascade into circles' rows of `{subject}`, which are kept for longer"
+                ),
+                "whoever retires the store's rows cannot see those",
+                &format!(
+                    "give `{subject}` a `keep` of at most {days} days, or use ON DELETE SET NULL to let its rows stay"
+                ),
+            ),
+            Self::KeepNeedsNewerFormat => unsupported(
+                "`keep: N days by COLUMN` needs store format 9",
+                "an older library would refuse the migration",
+                "update the relays, sync, and migrate again",
+            ),
             Self::RulesContradict => unsupported(
                 "`write: anyone` stands beside another `write:` rule",
                 RULE_IGNORED,
@@ -254,7 +278,7 @@ impl Problem {
             Self::NoRulesToSet => unsupported(
                 "SET RULES is not followed by write rules alone",
                 "a misspelt comment must not take a table's rules away",
-                "put each `write:` or `delete:` rule in a comment before the semicolon; `write: anyone` alone leaves none",
+                "put each `write:` or `delete:` rule, or `keep: N days by COLUMN`, in a comment before the semicolon; `write: anyone` alone leaves none",
             ),
             Self::RulesLeftBehind => unsupported(
                 &format!(

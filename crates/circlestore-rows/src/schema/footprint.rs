@@ -22,7 +22,8 @@ use super::{
 };
 
 /// The system tables whose rows depend on which circles a device is in. SQLite's own tables do too.
-const PRIVATE_SYSTEM_TABLES: [&str; 7] = [
+const PRIVATE_SYSTEM_TABLES: [&str; 8] = [
+    "circlestore_archives",
     "circlestore_audiences",
     "circlestore_circles",
     "circlestore_conflicts",

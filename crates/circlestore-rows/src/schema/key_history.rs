@@ -169,8 +169,12 @@ fn summarise_store(
         (tables.into_iter().map(Subject::Table)).chain(claims.into_iter().map(Subject::Claims)),
     );
     // An undo does not say into which tables it inserts.
-    let hides_claims =
-        part.terms.purpose.undone_rows() > 0 && schema.tables.iter().any(|it| can_move_to(it.id));
+    let hides_claims = (part.terms.purpose.undone_rows() > 0
+        || matches!(
+            part.terms.purpose.archive_step(),
+            Some(crate::ArchiveStep::Restore { .. })
+        ))
+        && schema.tables.iter().any(|it| can_move_to(it.id));
     (part.terms.purpose.restored().is_empty() && !hides_claims && tags.len() <= limits::TAGS)
         .then_some(Summary {
             keys_since: Position::START,

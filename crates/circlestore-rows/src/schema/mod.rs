@@ -35,6 +35,7 @@ mod flatten;
 mod footprint;
 mod heirs;
 mod install;
+mod keep;
 mod key_history;
 mod loose_references;
 mod loss_window;
@@ -80,6 +81,7 @@ use circlestore_protocol::{Position, StoreFormat};
 pub use error::*;
 use install::StepKind;
 pub(crate) use install::sorting;
+pub use keep::Keep;
 pub use key_history::TrueSummary;
 pub use mark::SchemaMark;
 pub use migrate::app_versions::SchemaVersions;
@@ -398,9 +400,11 @@ impl Schema {
             .map(|it| &it.as_triggered)
             .fold(bytes, crate::value::pack);
         let plans = self.search_plans.iter();
-        plans
+        let bytes = plans
             .map(|it| &it.only_on_update)
-            .fold(bytes, crate::value::pack)
+            .fold(bytes, crate::value::pack);
+        let keeps = self.tables.iter().flat_map(|it| it.permissions.keeps());
+        (keeps.filter(|_| self.may_have_archives())).fold(bytes, crate::value::pack)
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
@@ -423,6 +427,11 @@ impl Schema {
             }
             for plan in &mut schema.search_plans {
                 (plan.only_on_update, rest) = postcard::take_from_bytes(rest).ok()?;
+            }
+            if !rest.is_empty() {
+                for keep in (schema.tables.iter_mut()).flat_map(|it| it.permissions.keeps_mut()) {
+                    (*keep, rest) = postcard::take_from_bytes(rest).ok()?;
+                }
             }
         } else if !schema.search_plans.is_empty() {
             // A library before format 8 has stored it, with other feeds.
@@ -507,7 +516,11 @@ fn may_name(sql: &str, name: &str) -> bool {
 
 /// The definitions of the text at `position`, as a schema's history would hold them.
 pub(crate) fn recorded(sql: &str, position: Position) -> String {
-    self::check::checker::as_recorded(sql, &self::parse::source::SchemaSource::new(sql), position)
+    self::check::checker::as_recorded(
+        sql,
+        &self::parse::source::SchemaSource::as_signed(sql),
+        position,
+    )
 }
 
 /// Whether the generated columns of each CREATE TABLE in a text stay within the limit that synced

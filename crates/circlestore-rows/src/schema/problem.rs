@@ -60,6 +60,13 @@ pub(super) enum Problem {
     BadUserColumn(&'static str),
     /// Ends the sentence "the author column of …".
     BadAuthorColumn(&'static str),
+    /// The words of the comment.
+    BadKeep(String),
+    /// Ends the sentence "the column by which … is kept".
+    BadKeepColumn(&'static str),
+    /// The name of a table whose retired rows would take this one's along, and its days.
+    OutlivesItsParent(String, u16),
+    KeepNeedsNewerFormat,
     RulesContradict,
     NoRulesToSet,
     RulesLeftBehind,

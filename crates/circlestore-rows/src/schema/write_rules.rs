@@ -4,7 +4,7 @@
 use circlestore_protocol::Position;
 use serde::{Deserialize, Serialize};
 
-use super::{ColumnId, LATEST, Schema, Table};
+use super::{ColumnId, Keep, LATEST, Schema, Table};
 
 /// The system table that a column references in order to hold users' ids.
 pub(crate) const USERS: &str = "circlestore_users";
@@ -69,6 +69,9 @@ pub(crate) struct Permissions {
     pub rules: WriteRules,
     /// The columns that reference `circlestore_users`.
     pub user_columns: Vec<ColumnId>,
+    /// Which rows may be retired, whatever the rules are. A device stores it after the rest of the schema.
+    #[serde(skip)]
+    pub keep: Option<Keep>,
 }
 
 /// A table's permissions, oldest first, each with the migration that gave them. A circle that is
@@ -85,6 +88,7 @@ static UNRESTRICTED: Permissions = Permissions {
         managers_delete: false,
     },
     user_columns: Vec::new(),
+    keep: None,
 };
 
 impl PermissionHistory {
@@ -106,7 +110,16 @@ impl PermissionHistory {
     pub(super) fn renumber(&mut self, ids: &[ColumnId]) {
         for (_, it) in &mut self.0 {
             (it.user_columns.iter_mut().chain(&mut it.rules.author)).for_each(|id| *id = ids[*id]);
+            it.keep.iter_mut().for_each(|it| it.column = ids[it.column]);
         }
+    }
+
+    pub(super) fn keeps(&self) -> impl Iterator<Item = &Option<Keep>> {
+        self.0.iter().map(|it| &it.1.keep)
+    }
+
+    pub(super) fn keeps_mut(&mut self) -> impl Iterator<Item = &mut Option<Keep>> {
+        self.0.iter_mut().map(|it| &mut it.1.keep)
     }
 }
 

@@ -59,6 +59,8 @@ pub(crate) enum HistoryPage {
         by: (WriteId, UserId),
         delete: (Position, WriteId, UserId),
     },
+    /// The write has [retired](crate::archive) the rows that have died, at this instant. It is the write's last page.
+    Retired(i64),
 }
 
 impl HistoryPage {
@@ -85,7 +87,7 @@ impl HistoryPage {
                 Self::Reborn(keys) => keys.len() <= EVENTS_IN_A_PAGE,
                 Self::Remains(table, _) => catalog.schema().table(*table).is_some(),
                 Self::Succeeded(former) => former.len() <= EVENTS_IN_A_PAGE,
-                Self::Told(_) | Self::Undone { .. } => true,
+                Self::Told(_) | Self::Undone { .. } | Self::Retired(_) => true,
             })
     }
 
@@ -102,6 +104,7 @@ impl HistoryPage {
             Self::Remains(..)
             | Self::Told(_)
             | Self::Undone { .. }
+            | Self::Retired(_)
             | Self::Succeeded(_)
             | Self::Reborn(_) => Vec::new(),
         }
@@ -300,6 +303,16 @@ impl ReferenceHistory<'_> {
             }
         })?;
         Ok(deaths)
+    }
+
+    /// The instant of the write at `position`, if it has retired rows. It must have pages.
+    pub(crate) fn retired_at(&self, position: Position) -> Result<Option<i64>> {
+        let last = "SELECT max(ordinal) FROM circlestore__reference_history WHERE position = +?";
+        let last = (self.0.prepare_cached(last)?).query_one([sql(position)], |row| row.get(0))?;
+        Ok(match self.page((position, last))? {
+            HistoryPage::Retired(instant) => Some(instant),
+            _ => None,
+        })
     }
 
     /// The undo at `position`, and the delete that it undoes.

@@ -90,7 +90,21 @@ CREATE INDEX IF NOT EXISTS circlestore__set_aside
 CREATE VIEW IF NOT EXISTS circlestore_deletions AS
   SELECT audience, position, write, author, noted_at, table_name, change, circlestore_deleted(content) AS content
   FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
-  WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long') AND NOT is_undoing;
+  WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long', 'retired') AND NOT is_undoing;
+-- The files to which rows have been retired. See deletions/archives.rs.
+CREATE INDEX IF NOT EXISTS circlestore__store_deletions_for_archives
+  ON circlestore__store_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_for_archives
+  ON circlestore__circle_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+CREATE VIEW IF NOT EXISTS circlestore_archives AS
+  SELECT write AS id, audience, iif(change = 'offer', 'offered', 'retired') AS state, entry ->> 'rows' AS rows,
+    datetime(entry ->> 'from', 'unixepoch') AS oldest, datetime(entry ->> 'to', 'unixepoch') AS newest,
+    entry ->> 'file' AS file, author, entry ->> 'checked_by' AS checked_by, position
+  FROM (
+    SELECT *, CAST(content AS TEXT) AS entry FROM circlestore__store_deletions WHERE change = 'offer' OR change = 'archive'
+    UNION ALL
+    SELECT *, CAST(content AS TEXT) FROM circlestore__circle_deletions WHERE change = 'offer' OR change = 'archive'
+  ) WHERE content NOT NULL;
 -- The rows that a large undecided delete has taken out of their tables. See removed.rs.
 CREATE TABLE IF NOT EXISTS circlestore__removed (id INTEGER PRIMARY KEY, audience TEXT NOT NULL, body BLOB NOT NULL);
 -- How long the store's relays keep every write. At most one row.

@@ -552,6 +552,7 @@ impl Expected {
                 WritePurpose::Move
                 | WritePurpose::Restore(None)
                 | WritePurpose::Undo(_)
+                | WritePurpose::Archive(_)
                 | WritePurpose::Append(_) => is_spared,
                 WritePurpose::Dismiss(_) | WritePurpose::Restore(Some(_)) => false,
             };

@@ -5,7 +5,8 @@ use rusqlite::Connection;
 
 use crate::{Device, Result, storage::suspension};
 
-const SYSTEM_TABLES: [&str; 18] = [
+const SYSTEM_TABLES: [&str; 19] = [
+    "circlestore_archives",
     "circlestore_circle_migrations",
     "circlestore_circles",
     "circlestore_users",

@@ -44,6 +44,16 @@ impl Device {
     /// # Ok::<(), circlestore::Error>(())
     /// ```
     pub fn feed(&self, name: &str, query: FeedQuery) -> Result<FeedPage> {
+        self.feed_and(name, query, |_, page| Ok(page))
+    }
+
+    /// As [`Self::feed`], for a caller that must read more of the same moment.
+    pub(super) fn feed_and<T>(
+        &self,
+        name: &str,
+        query: FeedQuery,
+        then: impl Fn(&Database, FeedPage) -> Result<T>,
+    ) -> Result<T> {
         check_name(name)?;
         let page = |feed: &Feed<'_>| feed.page(query.after, query.limit.unwrap_or(usize::MAX));
         let ready = self.lock().read(|database| {
@@ -52,7 +62,7 @@ impl Device {
             }
             Ok(match database.rows().feed(name)? {
                 Some(feed) if feed.is_durable() && due(database, &feed, 1)?.is_empty() => {
-                    Some(with_loading(page(&feed)?, &feed)?)
+                    Some(then(database, with_loading(page(&feed)?, &feed)?)?)
                 }
                 Some(_) | None => None,
             })
@@ -68,7 +78,7 @@ impl Device {
                 feed.hide_all(database.rows_position()?)?;
                 feed.note_durable()?;
                 let page = Some(page(&feed)?).filter(|it| it.more || !it.batches.is_empty());
-                return page.ok_or(Error::Suspended);
+                return then(database, page.ok_or(Error::Suspended)?);
             }
             // A cursor that is not this consumer's must fail before any long work.
             database
@@ -80,7 +90,7 @@ impl Device {
             let feed = existing(database, name)?;
             let mut page = page(&feed)?;
             page.more |= !due(database, &feed, 1)?.is_empty();
-            with_loading(page, &feed)
+            then(database, with_loading(page, &feed)?)
         })
     }
 

@@ -3,6 +3,7 @@
 
 mod administration;
 mod app_schema;
+pub(crate) mod archives;
 pub(crate) mod confirming;
 pub(crate) mod destruction;
 pub(crate) mod device;

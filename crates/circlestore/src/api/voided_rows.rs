@@ -127,6 +127,7 @@ fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> 
         Ok(changes.note_deleted(&mut deleted, &row)?)
     })?;
     let (mut open, mut may_apply_twice) = (Vec::new(), false);
+    let has_retired = lost_changes::may_have_lost_a_retiring(database, audience)?;
     for listed in lost_changes::listed(database, audience)? {
         let (change, prospect) = (&listed.change, listed.prospect(database)?);
         let adds_up = changes.adds_up(change)?;
@@ -136,6 +137,8 @@ fn open_changes(database: &Database, audience: Audience) -> Result<Vec<Listed>> 
             (Prospect::Back, _) => continue,
             (Prospect::Unfit, _) => Loss::SchemaChanged.name(),
             (_, None) => UNCOMPARED,
+            // To make that again would remove the row with no archive.
+            _ if has_retired && database.rows().archives().could_have_made(change)? => UNCOMPARED,
             // The amount may be in a write that has come back, and another may have made up for it.
             (Prospect::Open, Some(at))
                 if adds_up

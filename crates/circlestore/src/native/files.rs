@@ -229,6 +229,10 @@ impl DatabaseFiles for FolderFiles {
         crate::storage::has_temporary_files()
     }
 
+    fn may_use_plain_temporary_files(&self) -> bool {
+        self.may_use_temporary_files()
+    }
+
     fn remove(&self, number: u64) -> Result<()> {
         drop(self.flushers.lock().remove(&number));
         self.remove_files(number)

@@ -1,6 +1,7 @@
 //! A device on a real machine: its folder, and the thread and sockets that drive its
 //! [`crate::Syncer`].
 
+mod archives;
 mod audit;
 mod blocking;
 mod checksums;

@@ -53,3 +53,13 @@ pub(crate) fn at_most(database: &Database) -> Result<i64> {
     });
     Ok(now(database)?.saturating_add(passed.max(0)))
 }
+
+/// A time of day, in Unix milliseconds, that the relay's clock has reached. A wrong clock here adds one step at most.
+pub(crate) fn relays_time(database: &Database) -> Result<i64> {
+    let Some([_, device_then, relay_then]) = database.get::<[i64; 3]>(READINGS)? else {
+        return Ok(0);
+    };
+    let passed = database.unix_ms().cast_signed().saturating_sub(device_then);
+    let step = SHORTEST_STEP_MS.max(database.rows.retention_ms()? / STEPS);
+    Ok(relay_then.saturating_add(passed.clamp(0, step)))
+}

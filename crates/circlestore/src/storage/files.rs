@@ -82,6 +82,11 @@ pub trait DatabaseFiles: Send + Sync {
         false
     }
 
+    /// Whether those of any other connection are no easier to read either.
+    fn may_use_plain_temporary_files(&self) -> bool {
+        false
+    }
+
     /// How many bytes the disk has free once a database of this `size` is all in its file, if it can tell.
     fn room_beside(&self, _number: u64, _size: u64) -> Option<u64> {
         self.append_only()?.free_bytes()

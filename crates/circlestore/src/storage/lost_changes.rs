@@ -99,6 +99,14 @@ pub(super) fn note_copy(
         }
         Ok(())
     })?;
+    let sure = database.get(&loss_record(audience))?.unwrap_or_default();
+    let has_retired = database
+        .rows()
+        .archives()
+        .has_retired_after(audience, sure)?;
+    // Rows of an earlier copy may still be listed.
+    let had_retired = first_id > 1 && may_have_lost_a_retiring(database, audience)?;
+    database.put(&retiring_record(audience), &(has_retired || had_retired))?;
     let lost = LostMigrations::find(database)?;
     let copy = HeldCopy {
         ids: first_id..next_id(database)?,
@@ -108,6 +116,16 @@ pub(super) fn note_copy(
         lost_migrations: lost.unwrap_or_default(),
     };
     database.put(&record(audience), &copy)
+}
+
+fn retiring_record(audience: Audience) -> String {
+    format!("retiring in the loss in {audience}")
+}
+
+/// Whether some of the listed deletes may be of rows that were retired, in the audience or with the store's.
+pub(crate) fn may_have_lost_a_retiring(database: &Database, audience: Audience) -> Result<bool> {
+    let noted = |it| Ok::<_, crate::Error>(database.get(&retiring_record(it))?.unwrap_or(false));
+    Ok(noted(audience)? || noted(Audience::Store)?)
 }
 
 pub(super) fn forget_copy(database: &Database, audience: Audience) -> Result<()> {

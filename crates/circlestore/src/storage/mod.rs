@@ -712,7 +712,7 @@ impl Database {
         std::mem::swap(&mut self.is_loading, &mut other.is_loading);
     }
 
-    fn files(&self) -> Result<&Arc<dyn DatabaseFiles>> {
+    pub(crate) fn files(&self) -> Result<&Arc<dyn DatabaseFiles>> {
         let none = || Error::NoDevice("a connection with no other files".into());
         self.files.as_ref().ok_or_else(none)
     }

@@ -14,6 +14,7 @@
 //! | `send` | chooses what may go out of the outbox, seals it, and tracks it until it is saved | a `Replica` |
 //! | `publish` | makes checkpoints, and vouches for those of others | a `Replica` |
 //! | `handovers` | delivers the writes that the device hands over, and fetches those of others | a `Replica` |
+//! | `retirer` | retires old rows, and checks other users' archives | a `Replica` |
 //! | `files` | claims, uploads and fetches the app's files | the device |
 //! | `connection` | the greeting, flow control, the cache of chunks, and resting while off screen | |
 //! | `receive` | applies a roster change, a block or a `Welcome` | a `Batch` |
@@ -50,6 +51,7 @@ mod publish;
 mod receive;
 mod recovery;
 mod replica;
+mod retirer;
 mod revocation;
 mod scope;
 mod send;

@@ -16,6 +16,7 @@ use super::{
     PostgresError,
     layout::Layout,
     oversize,
+    retired::RetiredCopy,
     retyping::Retyping,
     rows::NetChanges,
     server::Server,
@@ -39,6 +40,7 @@ pub struct PostgresCopy {
     committed: usize,
     /// Those for which tries of the next commit have been undone.
     widenings: Vec<Retyping>,
+    retired: RetiredCopy,
     /// The tables that lack [oversize] rows, as of its last commit.
     pub incomplete: Option<String>,
 }
@@ -61,6 +63,7 @@ impl PostgresCopy {
             unusable: None,
             committed: 0,
             widenings: Vec::new(),
+            retired: RetiredCopy::default(),
             incomplete: None,
         }
     }
@@ -86,13 +89,29 @@ impl PostgresCopy {
             after: transaction.cursor,
             limit: None,
         };
-        let page = device.feed(name, query)?;
+        if transaction.cursor.is_none() {
+            self.retired.unchecked = None;
+        }
+        let (mut page, retired) =
+            device.feed_with_retired_rows(name, query, self.retired.unchecked.as_ref())?;
+        if page.batches.iter().any(|it| it.kind == FeedKind::Schema) {
+            self.retired.unchecked = None;
+        } else if let Some(unchecked) = &mut self.retired.unchecked {
+            unchecked.extend(page.batches.iter().flat_map(FeedBatch::audiences));
+        }
         match transaction.apply(&self.server, page.batches, &page.loading, &self.widenings) {
             Err(CommandFailure::Postgres(PostgresError::MustWiden(widening))) => {
                 return self.widen_instead(widening, output).map(|()| Step::More);
             }
             outcome => outcome?,
         }
+        page.more = page.more
+            || !(self.retired).bring_level(
+                (&self.server, device),
+                retired,
+                &page.loading,
+                output,
+            )?;
         let is_converting = transaction.layout.is_converting();
         match transaction.cursor.filter(|_| !page.more) {
             Some(cursor) => self.commit(transaction, cursor, device, name)?,
@@ -120,6 +139,11 @@ impl PostgresCopy {
     fn take_lock(&self) -> Result<bool> {
         let lock = "SELECT pg_try_advisory_xact_lock(hashtext($1), hashtext($2))";
         Ok(self.server.query(lock, &[&STATE, &self.server.schema()])?[0].get(0))
+    }
+
+    /// Whether some archive's rows could not be copied.
+    pub fn lacks_archives(&self) -> bool {
+        !self.retired.lacking.is_empty()
     }
 
     /// How many changes have been committed since the last call.

@@ -9,6 +9,7 @@
 //! | `stored` | the cursor and the list of tables, in PostgreSQL |
 //! | `rows` | turning many changes into a few statements |
 //! | `oversize` | the rows that do not fit their table |
+//! | `retired` | the rows that have gone to archives |
 //! | `layout` | tables' and columns' names, and following a migration |
 //! | `values` | SQLite's values in PostgreSQL's types |
 //! | `retyping`, `readers` | changing a column's type while others read it |
@@ -18,6 +19,7 @@ mod copy;
 mod layout;
 mod oversize;
 mod readers;
+mod retired;
 mod retyping;
 mod rows;
 mod server;
@@ -62,6 +64,8 @@ pub enum PostgresError {
     OtherCopy { name: String, store: String },
     #[error("some rows of {0} are too large for that table or one of its indexes, and are in {table} instead; all else is up to date", table = oversize::OVERSIZE)]
     Incomplete(String),
+    #[error("{table} lacks the rows of some archives, whose files cannot be read; all else is up to date, and the next run tries again", table = retired::RETIRED)]
+    LacksArchives,
     /// The transaction must be undone, and made again after this.
     #[error("a column must become {}", .0.to.sql())]
     MustWiden(Retyping),
@@ -75,6 +79,7 @@ impl PostgresError {
             | Self::MustWiden(_)
             | Self::Insecure
             | Self::OtherCopy { .. }
+            | Self::LacksArchives
             | Self::Incomplete(_) => "PostgresUnusable",
         }
     }
@@ -118,7 +123,13 @@ pub fn run(device: &Device, url: &str, arguments: &FeedArguments, output: Output
             while copier.step()? == Step::More {}
         }
         synced?;
-        if let Some(tables) = copier.copy.and_then(|it| it.incomplete) {
+        if copier
+            .copy
+            .as_ref()
+            .is_some_and(PostgresCopy::lacks_archives)
+        {
+            return Err(PostgresError::LacksArchives.into());
+        } else if let Some(tables) = copier.copy.and_then(|it| it.incomplete) {
             return Err(PostgresError::Incomplete(tables).into());
         }
     }
@@ -163,6 +174,12 @@ impl Copier<'_> {
                     warn(error.name(), error, self.output);
                 }
                 thread::sleep(PAUSE_BEFORE_RECONNECTING * self.failures.max(1));
+                Ok(Step::More)
+            }
+            // An archive must be fetched before the copy can go on.
+            Err(failure) if matches!(failure.name(), "RelayUnreachable" | "SyncTimeout") => {
+                self.failures = 0;
+                thread::sleep(PAUSE_BEFORE_RECONNECTING);
                 Ok(Step::More)
             }
             outcome => {

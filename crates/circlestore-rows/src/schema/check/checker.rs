@@ -15,7 +15,7 @@ use crate::schema::{
     draft::{DeclaredSchema, IndexOrigin},
     edition,
     install::{self, InstallStep},
-    loss_window,
+    keep, loss_window,
     parse::{annotation, reader::StatementReader, source::SchemaSource},
     problem::Problem,
     report::ProblemReport,
@@ -83,11 +83,18 @@ impl SchemaChecker {
         rules: TextRules,
     ) -> Result<(Schema, usize), SchemaErrors> {
         let mut progress = self.take_progress(schema);
-        let source = SchemaSource::new(sql);
+        let source = SchemaSource::as_signed(sql);
         let settled = progress.reader.draft.storage.len();
         let (mut draft, mut report) = progress.reader.try_out(&source, position, rules);
         if edition::lacks_line(sql, &source) {
             report.add(0, Problem::NoEditionLine);
+        }
+        // A first schema with that line is only signed for a store of the newest format.
+        if edition::has_keeps(sql)
+            && position != Position::START
+            && !rules.format.rules().rows_retire
+        {
+            report.add(0, Problem::KeepNeedsNewerFormat);
         }
 
         draft
@@ -100,6 +107,7 @@ impl SchemaChecker {
             .tables
             .iter()
             .for_each(|table| annotation::check(table, &mut report));
+        keep::check(&draft, &mut report);
         expansion::check_views_and_triggers(&draft, &mut report);
         if report.is_clean() {
             row_costs::check(&draft, &mut report);

@@ -29,7 +29,11 @@ use crate::schema::{
 };
 
 /// What a view or a trigger may read of the system tables.
-const SYSTEM_TABLES: [(&str, &str); 14] = [
+const SYSTEM_TABLES: [(&str, &str); 15] = [
+    (
+        "circlestore_archives",
+        "id, audience, state, rows, oldest, newest, file, author, checked_by, position",
+    ),
     (
         "circlestore_circle_migrations",
         "position, table_name, destroys, statements",

@@ -43,9 +43,9 @@ impl StatementReader {
         };
         let mut rules = statement
             .annotations()
-            .map(|(_, it)| it.write_rule())
+            .map(|(_, it)| it.write_rule().is_some() || it.is_a_keep())
             .peekable();
-        if rules.peek().is_none() || rules.any(|it| it.is_none()) {
+        if rules.peek().is_none() || !rules.all(|it| it) {
             return Err(Problem::NoRulesToSet.into());
         }
         let index = find(self)?;
@@ -110,6 +110,9 @@ impl DraftTable {
         let mut own = self.table.permissions.at(LATEST).clone();
         if !self.states_rules {
             own.rules = old.rules();
+        }
+        if !self.states_keep {
+            own.keep = old.permissions.at(LATEST).keep;
         }
         let mut history = old.permissions.clone();
         *history.edit(position) = own;

@@ -11,7 +11,7 @@ use super::{
     table::TableReader,
 };
 use crate::schema::{
-    LATEST, MergeRule, USER_FUNCTION, WriteRules, draft::DraftTable, problem::Problem,
+    Keep, LATEST, MergeRule, USER_FUNCTION, WriteRules, draft::DraftTable, problem::Problem,
     report::ProblemReport,
 };
 
@@ -23,6 +23,9 @@ pub(in crate::schema) enum Annotation {
     MergeInserts,
     Write(WriteRule),
     KeepVersions,
+    /// So many days, with the index of the column's name in [`Statement::author_columns`].
+    KeepDays(u16, u32),
+    KeepForever,
 }
 
 /// One of the comments that say who may write a table.
@@ -53,10 +56,28 @@ fn lists_rules(rule: &str) -> bool {
     ["admins", "append", "author", "managers"].contains(&first) && rule.contains([',', ':', '('])
 }
 
+/// The number and the column of `N days by COLUMN`.
+fn kept_days(rule: &str) -> Option<(u16, &str)> {
+    let (days, rest) = rule.trim().split_once(char::is_whitespace)?;
+    let (unit, rest) = rest.trim_start().split_once(char::is_whitespace)?;
+    let (by, name) = rest.trim_start().split_once(char::is_whitespace)?;
+    let is_well_formed = ["day", "days"]
+        .iter()
+        .any(|it| unit.eq_ignore_ascii_case(it))
+        && by.eq_ignore_ascii_case("by")
+        && !name.contains("*/");
+    Some((days.parse().ok()?, name.trim())).filter(|_| is_well_formed)
+}
+
 impl Annotation {
     /// `None` for prose. One word after `merge:`, `write:`, `delete:` or `keep:` is meant as a rule,
     /// and must not pass for prose when it is misspelt. Nor must two rules in one comment.
-    pub fn of(comment: &str, author_columns: &mut Vec<String>) -> Option<Result<Self, Problem>> {
+    /// Before the second [edition](crate::schema::edition), which `has_keeps`, a number of days was prose.
+    pub fn of(
+        comment: &str,
+        author_columns: &mut Vec<String>,
+        has_keeps: bool,
+    ) -> Option<Result<Self, Problem>> {
         let words = comment.trim_matches(|c: char| c.is_whitespace() || "/*-".contains(c));
         let (label, spelt) = words.split_once(':')?;
         let (label, rule) = (label.trim(), spelt.trim().to_ascii_lowercase());
@@ -79,6 +100,19 @@ impl Annotation {
             ("delete", "admins") => Self::Write(WriteRule::AdminsDelete),
             ("delete", "managers") => Self::Write(WriteRule::ManagersDelete),
             ("keep", "versions") => Self::KeepVersions,
+            ("keep", "forever") if has_keeps => Self::KeepForever,
+            ("keep", _)
+                if has_keeps
+                    && rule
+                        .trim_start_matches('-')
+                        .starts_with(|it: char| it.is_ascii_digit()) =>
+            {
+                let Some((days, name)) = kept_days(spelt) else {
+                    return Some(Err(Problem::BadKeep(words.to_owned())));
+                };
+                author_columns.push(name.to_owned());
+                Self::KeepDays(days, author_columns.len() as u32 - 1)
+            }
             ("merge" | "write" | "delete" | "keep", _) if is_one_word => return unknown(),
             ("write" | "delete", _) if lists_rules(&rule) => return unknown(),
             _ => return None,
@@ -98,21 +132,40 @@ impl Annotation {
             Self::Write(WriteRule::AdminsDelete) => "/* delete: admins */".into(),
             Self::Write(WriteRule::ManagersDelete) => "/* delete: managers */".into(),
             Self::KeepVersions => "/* keep: versions */".into(),
+            Self::KeepDays(days, index) => format!(
+                "/* keep: {days} days by {} */",
+                author_columns[index as usize]
+            )
+            .into(),
+            Self::KeepForever => "/* keep: forever */".into(),
         }
     }
 
     pub fn write_rule(self) -> Option<WriteRule> {
         match self {
             Self::Write(rule) => Some(rule),
-            Self::Merge(_) | Self::MergeInserts | Self::KeepVersions => None,
+            Self::Merge(_)
+            | Self::MergeInserts
+            | Self::KeepVersions
+            | Self::KeepDays(..)
+            | Self::KeepForever => None,
         }
+    }
+
+    /// Whether it says for how long rows are kept.
+    pub fn is_a_keep(self) -> bool {
+        matches!(self, Self::KeepDays(..) | Self::KeepForever)
     }
 
     /// `None` for the rules of a whole table.
     pub fn merge_rule(self) -> Option<MergeRule> {
         match self {
             Self::Merge(rule) => Some(rule),
-            Self::MergeInserts | Self::Write(_) | Self::KeepVersions => None,
+            Self::MergeInserts
+            | Self::Write(_)
+            | Self::KeepVersions
+            | Self::KeepDays(..)
+            | Self::KeepForever => None,
         }
     }
 
@@ -120,7 +173,7 @@ impl Annotation {
         match self {
             Self::Merge(rule) => rule.insists_on_version(),
             Self::KeepVersions => true,
-            Self::MergeInserts | Self::Write(_) => false,
+            Self::MergeInserts | Self::Write(_) | Self::KeepDays(..) | Self::KeepForever => false,
         }
     }
 }
@@ -166,9 +219,7 @@ impl TableReader<'_> {
                 _ => self.refuse(at, None, Problem::MisplacedRule),
             }
         }
-        let has_rules = (statement.annotations()).any(|(_, it)| it.write_rule().is_some());
-        if has_rules
-            && statement.is(0, TK_CREATE)
+        if statement.is(0, TK_CREATE)
             && let Err(problem) = self.draft.state_rules(statement, self.position)
         {
             self.refuse(statement.at(), None, problem);
@@ -177,9 +228,13 @@ impl TableReader<'_> {
 }
 
 impl DraftTable {
-    /// Gives it the statement's write rules, in the place of any that it had. The text at `position`
-    /// must have created it.
+    /// Gives it the statement's `keep` and its write rules, each in the place of any that it had. The text at
+    /// `position` must have created it.
     pub fn state_rules(&mut self, statement: Statement, position: Position) -> Result<(), Problem> {
+        self.state_keep(statement, position)?;
+        if (statement.annotations()).all(|(_, it)| it.write_rule().is_none()) {
+            return Ok(());
+        }
         let (mut rules, mut is_for_anyone) = (WriteRules::default(), false);
         for rule in statement.annotations().filter_map(|it| it.1.write_rule()) {
             match rule {
@@ -203,6 +258,24 @@ impl DraftTable {
         }
         self.table.permissions.edit(position).rules = rules;
         self.states_rules = true;
+        Ok(())
+    }
+
+    fn state_keep(&mut self, statement: Statement, position: Position) -> Result<(), Problem> {
+        let mut stated = statement.annotations().filter(|it| it.1.is_a_keep());
+        let keep = match (stated.next(), stated.next()) {
+            (None, _) => return Ok(()),
+            (_, Some(_)) => return Err(Problem::BadKeepColumn("is not its only one")),
+            (Some((_, Annotation::KeepDays(days, index))), None) => {
+                let column =
+                    (self.table).column_named(&unquote(&statement.author_columns[index as usize]));
+                let column = column.ok_or(Problem::BadKeepColumn("does not exist"))?;
+                Some(Keep { days, column })
+            }
+            (Some(_), None) => None,
+        };
+        self.table.permissions.edit(position).keep = keep;
+        self.states_keep = true;
         Ok(())
     }
 

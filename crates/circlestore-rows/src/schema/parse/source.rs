@@ -29,11 +29,22 @@ pub(in crate::schema) struct SchemaSource {
     /// Whether its first statement names an edition that this library has.
     pub has_edition_line: bool,
     unreadable: bool,
+    has_keeps: bool,
 }
 
 impl SchemaSource {
     pub fn new(sql: &str) -> Self {
+        Self::read(sql, true)
+    }
+
+    /// A text that has been signed. What its comments mean depends on the edition that it names.
+    pub fn as_signed(sql: &str) -> Self {
+        Self::read(sql, edition::has_keeps(sql))
+    }
+
+    fn read(sql: &str, has_keeps: bool) -> Self {
         let mut source = Self {
+            has_keeps,
             text: String::new(),
             tokens: vec![],
             author_columns: vec![],
@@ -67,7 +78,7 @@ impl SchemaSource {
                 self.text.push_str(text);
             }
             Some((None, gap)) => {
-                let attached = Annotation::of(gap, &mut self.author_columns)
+                let attached = Annotation::of(gap, &mut self.author_columns, self.has_keeps)
                     .map(|annotation| self.attach(annotation?, gap, &rest[gap.len()..]));
                 if let Some(Err(problem)) = attached {
                     self.problems.push((start, problem));

@@ -79,6 +79,7 @@ impl TableReader<'_> {
             audience_keys: vec![],
             notes: vec![],
             states_rules: false,
+            states_keep: false,
             computed: BTreeSet::new(),
         }
     }

@@ -96,6 +96,27 @@ pub(crate) struct ConvertedChange {
     pub(crate) taken: BTreeSet<ColumnId>,
 }
 
+impl<'a> Tables<'a> {
+    /// What the migrations after `as_of` and up to `now` have done to a table.
+    pub(crate) fn missed_since(
+        self,
+        audience: Audience,
+        as_of: Position,
+        now: Position,
+        table: &'a Table,
+    ) -> Result<Missed<'a>> {
+        let since = Since {
+            tables: self,
+            audience,
+            seen: self.catalog().schema().rewrites_through(as_of),
+            first_seen: None,
+            now,
+            is_a_verdict: now != crate::schema::LATEST,
+        };
+        since.missed(table)
+    }
+}
+
 impl<'a> Since<'a> {
     pub(crate) fn missed(self, table: &'a Table) -> Result<Missed<'a>> {
         let catalog = self.tables.catalog();
@@ -179,6 +200,18 @@ impl Missed<'_> {
             }
             RowChange::Delete { .. } => *has_copied_out,
         }
+    }
+
+    /// The columns of a converted row to which a statement that is not run again may have given a value.
+    pub(crate) fn passed_over<'r>(&'r self, row: &'r Row) -> impl Iterator<Item = ColumnId> + 'r {
+        let defaults = self.catalog.defaults(self.table.id);
+        let assigned = self
+            .others
+            .filled
+            .keys()
+            .chain(self.others.spoiled.keys())
+            .copied();
+        assigned.filter(move |&id| self.keeps(id) && (row[id].is_null() || row[id] == defaults[id]))
     }
 
     /// Whether a migration has made other values out of this column's.

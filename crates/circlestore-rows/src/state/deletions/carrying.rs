@@ -101,6 +101,7 @@ impl Filing<'_> {
         }
         // An earlier run of the load plan may have what a later one has forgotten.
         match tables.mark(self.audience)? {
+            _ if matches!(record.kind, Kind::Offer | Kind::Archive) => self.insert(record),
             Some(mark) if record.kept_from <= mark.kept_from => Ok(()),
             _ => self.insert(record),
         }

@@ -53,10 +53,16 @@ pub(crate) enum Kind {
     Basis,
     /// The [rows](super::identities) that some of its write's conflicts mean.
     Identities,
+    /// A circle's row that has gone with a retired one of the store, and is in no [archive](super::archives) yet.
+    Retired,
+    /// An archive whose rows are still in their tables.
+    Offer,
+    /// An archive. It has no content once it has been withdrawn or restored.
+    Archive,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 14] = [
+    const NAMES: [(Self, &str); 17] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -71,6 +77,9 @@ impl Kind {
         (Self::Vacated, "vacated"),
         (Self::Basis, "basis"),
         (Self::Identities, "identities"),
+        (Self::Retired, "retired"),
+        (Self::Offer, "offer"),
+        (Self::Archive, "archive"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -82,12 +91,12 @@ impl Kind {
     }
 
     pub(super) fn is_a_whole_row(self) -> bool {
-        matches!(self, Self::Delete | Self::Parent)
+        matches!(self, Self::Delete | Self::Parent | Self::Retired)
     }
 }
 
 /// Some values of one row.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Deleted {
     pub(crate) table: TableId,
     /// A column that has been dropped is left out.
@@ -193,7 +202,7 @@ impl Deleted {
         let key: Option<_> = table.sent_key().map(|id| self.value(id).cloned()).collect();
         let (key, mut values) = (key?, self.values);
         Some(match kind {
-            Kind::Delete | Kind::Parent => {
+            Kind::Delete | Kind::Parent | Kind::Retired => {
                 let mut row = vec![Value::Null; table.columns.len()];
                 values.into_iter().for_each(|(id, value)| row[id] = value);
                 let sent = table.sent_columns(self.as_of);
@@ -236,7 +245,13 @@ impl Record {
     /// `None` if it holds nothing that fits the schema.
     pub(crate) fn deleted(&self, schema: &Schema) -> Option<Deleted> {
         match &self.content {
-            _ if matches!(self.kind, Kind::Vacated | Kind::Basis | Kind::Identities) => None,
+            _ if matches!(
+                self.kind,
+                Kind::Vacated | Kind::Basis | Kind::Identities | Kind::Offer | Kind::Archive
+            ) =>
+            {
+                None
+            }
             Value::Blob(bytes) => Deleted::decode(schema, bytes),
             Value::Text(json) => super::legacy::from_json(schema, self, json),
             Value::Null | Value::Integer(_) | Value::Real(_) => None,
@@ -302,7 +317,7 @@ impl Record {
             is_a_whole_row: self.kind.is_a_whole_row(),
         };
         let kind = match self.kind {
-            Kind::Delete | Kind::Parent => "insert",
+            Kind::Delete | Kind::Parent | Kind::Retired => "insert",
             Kind::Update => "update",
             _ => "delete",
         };

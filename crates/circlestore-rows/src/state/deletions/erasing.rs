@@ -55,13 +55,31 @@ impl Filing<'_> {
     fn erase_from(&mut self, record: &Record, deleted: Deleted, at: Position) -> Result<()> {
         let tables = self.tables;
         let converts_parents = tables.catalog().schema().has_read_closely(at);
-        if (record.kind == Kind::Delete || record.kind == Kind::Parent && converts_parents)
+        if (matches!(record.kind, Kind::Delete | Kind::Retired)
+            || record.kind == Kind::Parent && converts_parents)
             && record.is_state
             && let Some((table, row)) = tables.row_of_record(record, at)?
         {
             let converted = Deleted::row(table, at, &row).named(deleted.identity);
             let converted = record.holding(tables, record.kind, &converted);
             return self.replace(record, &converted);
+        }
+        // Nothing else has the row, so it keeps what the migration has failed to convert.
+        if record.kind == Kind::Retired {
+            let (table, mut deleted) = (&tables.catalog().schema()[deleted.table], deleted);
+            let missed = tables.missed_since(self.audience, deleted.as_of, at, table)?;
+            let may_stay = |id| {
+                record.may_hold(tables.catalog().schema(), (table, id), at)
+                    || missed.has_drawn_on(id)
+            };
+            deleted.values.retain(|it| may_stay(it.0));
+            return self.replace(
+                record,
+                &match deleted.values.is_empty() {
+                    true => record.emptied(Kind::Erased),
+                    false => record.holding(tables, record.kind, &deleted),
+                },
+            );
         }
         let stays_as_left = Record {
             table_name: record.table_name.clone(),

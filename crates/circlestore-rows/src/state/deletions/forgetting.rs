@@ -10,6 +10,7 @@
 //! - a large parent, while there are conflicts that need it.
 //!
 //! So are the [basis](super::basis) and the [identities](super::identities) of conflicts, in any audience.
+//! So is a retired row until it is in an [archive](super::archives). The records of archives are never forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -30,6 +31,7 @@ const DEFAULT_RETENTION_S: i64 = 7 * 24 * 60 * 60;
 /// The place of the record that says how far an audience has forgotten. No write has this position, and the
 /// ordinal keeps it from passing for a write's first record.
 const MARK: (Position, u32) = (Position::START, 1);
+const IS_NO_ARCHIVE: &str = "change NOT IN ('offer', 'archive')";
 
 /// The records of an audience that are older than the retention.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -61,7 +63,7 @@ impl Tables<'_> {
 
     fn writes_kept_from(&self, audience: Audience, through: Position) -> Result<Vec<Position>> {
         let select = format!(
-            "SELECT position FROM {} WHERE audience = +? AND ordinal = 0 AND kept_from <= ? ORDER BY kept_from",
+            "SELECT position FROM {} WHERE audience = +? AND ordinal = 0 AND kept_from <= ? AND {IS_NO_ARCHIVE} ORDER BY kept_from",
             table_for(audience)
         );
         let mut select = self.connection().prepare_cached(&select)?;
@@ -85,10 +87,11 @@ impl Tables<'_> {
     ) -> Result<BTreeSet<u32>> {
         let tables = *self;
         let mut lasting = BTreeSet::new();
-        let may_last = "(change IN ('basis', 'identities') OR audience <> 'store' AND change IN ('update', 'missed', 'parent'))";
+        let may_last = "(change IN ('basis', 'identities') OR audience <> 'store' AND change IN ('update', 'missed', 'parent', 'retired'))";
         for record in tables.unused_records(audience, position, may_last) {
             let record = record?;
             let lasts = match record.kind {
+                Kind::Retired => !record.content.is_null(),
                 Kind::Update => tables.is_still_nulled(&record, now)?,
                 Kind::Parent | Kind::Basis | Kind::Identities => {
                     tables.has_conflicts_at(audience, position)?
@@ -240,7 +243,7 @@ pub(crate) fn expired(
         let old = "noted_at NOT BETWEEN ?1 AND ?2";
         let mut select = connection.prepare_cached(&format!(
             "SELECT audience, max(kept_from) FILTER (WHERE {old}), max(abs(noted_at - ?1)) FILTER (WHERE {old}) \
-             FROM {table} WHERE ordinal = 0 GROUP BY audience"
+             FROM {table} WHERE ordinal = 0 AND {IS_NO_ARCHIVE} GROUP BY audience"
         ))?;
         let mut rows = select.query((now - retention_ms, now + retention_ms))?;
         while let Some(row) = rows.next()? {
@@ -248,7 +251,7 @@ pub(crate) fn expired(
             let audience = audience_at(row, 0)?;
             let expired = |(through, for_ms): (i64, i64)| -> Result<Expired> {
                 let mut older = connection.prepare_cached(&format!(
-                    "SELECT coalesce(max(kept_from), ?) FROM {table} WHERE ordinal = 0 AND audience = +? AND noted_at < ?"
+                    "SELECT coalesce(max(kept_from), ?) FROM {table} WHERE ordinal = 0 AND audience = +? AND noted_at < ? AND {IS_NO_ARCHIVE}"
                 ))?;
                 let bound = (
                     through,

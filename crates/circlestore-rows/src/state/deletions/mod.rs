@@ -9,6 +9,7 @@
 //! | module | what it knows |
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
+//! | `archives` | the list of archives, and the retired rows that are in none yet |
 //! | `missed` | deletes of rows that were already set aside |
 //! | `identities` | the rows that conflicts mean |
 //! | `rekeyed` | which rows a part gives other keys |
@@ -20,6 +21,7 @@
 //! | `legacy` | deletes from before format 7, whose records are no state, and the keys that rows left in format 8 |
 //! | `spelled_out` | what keeps those from being undone twice |
 
+pub(crate) mod archives;
 pub(crate) mod basis;
 pub(crate) mod carrying;
 pub(crate) mod content;

@@ -156,7 +156,7 @@ impl Tables<'_> {
     }
 
     /// The records of nulled references from before a position whose content starts with these bytes.
-    fn updates_starting(
+    pub(super) fn updates_starting(
         &self,
         (audience, before): (Audience, Position),
         start: Vec<u8>,

@@ -36,6 +36,17 @@ pub struct FeedBatch {
     pub has_erased_changes: bool,
 }
 
+impl FeedBatch {
+    /// The audiences whose rows it replaces, hides or changes. One may be given several times.
+    pub fn audiences(&self) -> impl Iterator<Item = Audience> {
+        let changed = self.changes.chunk_by(|a, b| a.audience == b.audience);
+        self.kind
+            .audience()
+            .into_iter()
+            .chain(changed.map(|it| it[0].audience))
+    }
+}
+
 /// What a batch is.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FeedKind {
@@ -116,14 +127,17 @@ pub struct FeedChange {
     pub before: Option<Vec<Value>>,
     /// `None` for a delete.
     pub after: Option<Vec<Value>>,
+    /// Whether it is a delete whose row has gone to an archive.
+    pub is_retired: bool,
 }
 
 impl FeedChange {
-    /// `insert`, `update` or `delete`.
+    /// `insert`, `update`, `delete` or `retired`.
     pub fn name(&self) -> &'static str {
         match (&self.before, &self.after) {
             (None, _) => "insert",
             (Some(_), Some(_)) => "update",
+            (Some(_), None) if self.is_retired => "retired",
             (Some(_), None) => "delete",
         }
     }

@@ -129,15 +129,22 @@ impl Description {
         self
     }
 
-    /// Appends a change of the fold's rows, unless it is only to what has been dropped.
-    pub fn add_change(&self, body: &mut Vec<u8>, table: TableId, rows: [Option<&Row>; 2]) {
+    /// Appends a change of the fold's rows, unless it is only to what has been dropped. A retired row is stored as
+    /// one that has no values afterwards.
+    pub fn add_change(
+        &self,
+        body: &mut Vec<u8>,
+        table: TableId,
+        rows: [Option<&Row>; 2],
+        is_retired: bool,
+    ) {
         let Ok(place) = self.0.binary_search_by_key(&table, |it| it.number) else {
             return;
         };
         let columns = &self.0[place].columns;
         let [before, after] =
             rows.map(|row| row.map(|row| Vec::from_iter(columns.iter().map(|it| &row[it.number]))));
-        add(body, place, before, after);
+        add(body, place, before, after.or(is_retired.then(Vec::new)));
     }
 
     /// Its tables and columns whose values are kept.
@@ -183,7 +190,8 @@ impl Description {
             let change: StoredChange;
             (change, body) = postcard::take_from_bytes(body).or(Err(DAMAGED))?;
             let width = self.0.get(change.0).ok_or(DAMAGED)?.columns.len();
-            if change.1.iter().chain(&change.2).any(|it| it.len() != width) {
+            let after = change.2.iter().filter(|it| !it.is_empty());
+            if change.1.iter().chain(after).any(|it| it.len() != width) {
                 return Err(DAMAGED);
             }
             changes.push(change);

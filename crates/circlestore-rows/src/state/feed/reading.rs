@@ -150,7 +150,7 @@ impl<'a> Feed<'a> {
                 if body.len() >= REPLACEMENT_BYTES {
                     append(std::mem::take(&mut body), true)?;
                 }
-                description.add_change(&mut body, table.id, [None, Some(row)]);
+                description.add_change(&mut body, table.id, [None, Some(row)], false);
                 Ok(true)
             })?;
         }
@@ -235,7 +235,8 @@ fn add_body(
             audience,
             table: description.0[place].clone(),
             before,
-            after,
+            is_retired: after.as_ref().is_some_and(Vec::is_empty),
+            after: after.filter(|it| !it.is_empty()),
         });
     }
     Ok(())

@@ -89,6 +89,7 @@ impl FeedRecorder {
         tables: Tables<'_>,
         (audience, origin): (Audience, Origin),
         edits: &[RowEdit],
+        is_retired: impl Fn(&RowEdit) -> bool,
     ) -> Result<()> {
         if self.mode != Mode::Recording {
             return self.note_unrecorded(tables.connection(), audience);
@@ -109,7 +110,7 @@ impl FeedRecorder {
             });
             if let Some(DescribedSchema { description, .. }) = &self.schema {
                 let rows = [edit.old.as_ref(), edit.new.as_ref()];
-                description.add_change(&mut unsaved.body, edit.table, rows);
+                description.add_change(&mut unsaved.body, edit.table, rows, is_retired(edit));
             }
         }
         Ok(())

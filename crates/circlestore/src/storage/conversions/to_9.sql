@@ -122,3 +122,23 @@ CREATE VIEW circlestore_outbox AS
     iif(saved < x'01' AND over_budget, 'OverBudget', NULL), content,
     (SELECT state FROM circlestore__handed_over WHERE id = circlestore__queue.id) FROM circlestore__queue
   ORDER BY seq;
+
+-- Rows can be retired to archives.
+DROP VIEW circlestore_deletions;
+CREATE VIEW circlestore_deletions AS
+  SELECT audience, position, write, author, noted_at, table_name, change, circlestore_deleted(content) AS content
+  FROM (SELECT * FROM circlestore__store_deletions UNION ALL SELECT * FROM circlestore__circle_deletions)
+  WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long', 'retired') AND NOT is_undoing;
+CREATE INDEX circlestore__store_deletions_for_archives
+  ON circlestore__store_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+CREATE INDEX circlestore__circle_deletions_for_archives
+  ON circlestore__circle_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+CREATE VIEW circlestore_archives AS
+  SELECT write AS id, audience, iif(change = 'offer', 'offered', 'retired') AS state, entry ->> 'rows' AS rows,
+    datetime(entry ->> 'from', 'unixepoch') AS oldest, datetime(entry ->> 'to', 'unixepoch') AS newest,
+    entry ->> 'file' AS file, author, entry ->> 'checked_by' AS checked_by, position
+  FROM (
+    SELECT *, CAST(content AS TEXT) AS entry FROM circlestore__store_deletions WHERE change = 'offer' OR change = 'archive'
+    UNION ALL
+    SELECT *, CAST(content AS TEXT) FROM circlestore__circle_deletions WHERE change = 'offer' OR change = 'archive'
+  ) WHERE content NOT NULL;

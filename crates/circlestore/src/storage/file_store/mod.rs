@@ -18,6 +18,7 @@ pub(crate) mod drafts;
 pub(crate) mod mentions;
 mod naming_rows;
 pub(crate) mod purging;
+pub(crate) mod reading_back;
 pub(crate) mod reclaims;
 pub(crate) mod restores;
 pub(crate) mod room;

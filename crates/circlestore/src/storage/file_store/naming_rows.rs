@@ -30,7 +30,7 @@ pub(super) fn references_in_sql(sql: &str) -> Vec<FileReference> {
     found
 }
 
-/// The references in the values that a write's part inserts or sets.
+/// The references in the values that a write's part inserts or sets, and that of an archive which it names.
 pub(super) fn references_written(part: &OpenedPart) -> impl Iterator<Item = FileReference> {
     let values = part.changes.iter().flat_map(|change| {
         let (inserted, set) = match change {
@@ -40,16 +40,16 @@ pub(super) fn references_written(part: &OpenedPart) -> impl Iterator<Item = File
         };
         inserted.iter().chain(set.iter().map(|it| &it.1))
     });
-    values.flat_map(|value| {
-        references_in(match value {
-            Value::Text(text) => text.as_bytes(),
-            Value::Blob(bytes) => bytes,
-            Value::Null | Value::Integer(_) | Value::Real(_) => &[],
-        })
-    })
+    let archive = part.terms.purpose.archive_step().and_then(|it| it.file());
+    let values = values.map(|value| match value {
+        Value::Text(text) => text.as_bytes(),
+        Value::Blob(bytes) => bytes,
+        Value::Null | Value::Integer(_) | Value::Real(_) => &[],
+    });
+    (values.chain(archive.map(str::as_bytes))).flat_map(references_in)
 }
 
-/// Gives each reference in an audience's conflicts and deleted rows, with the position of its record, and whether that
+/// Gives each reference in an audience's conflicts, deleted rows and list of archives, with the position of its record, and whether that
 /// is a change of a write that has lost. Every other record is of a write that has applied.
 pub(super) fn for_each_recorded(
     database: &Database,
@@ -59,7 +59,8 @@ pub(super) fn for_each_recorded(
     let sql = "SELECT position, coalesce(unhex(atom), atom), error FROM (
                  SELECT position, content, iif(change IS NULL, '', error) AS error
                  FROM circlestore_conflicts WHERE audience = ?1 UNION ALL
-                 SELECT position, content, '' FROM circlestore_deletions WHERE audience = ?1
+                 SELECT position, content, '' FROM circlestore_deletions WHERE audience = ?1 UNION ALL
+                 SELECT position, json_array(file), '' FROM circlestore_archives WHERE audience = ?1
                ), json_tree(iif(json_valid(content), content)) WHERE type = 'text'";
     let mut select = database.connection().prepare(sql)?;
     let mut rows = select.query([audience.to_string()])?;

@@ -263,6 +263,7 @@ impl Syncer {
         self.may_have_to_reload = true;
         self.parts.sender.note_sync_wanted();
         self.parts.reporter.note_sync_wanted();
+        self.parts.retirer.note_sync_wanted();
     }
 
     /// The longest that the relay has promised to stay silent, once it has welcomed the device.
@@ -715,6 +716,12 @@ impl Syncer {
         }
         self.shrink(now_ms);
         self.merge(now_ms)?;
+        if self.parts.retirer.is_busy() && self.is_level() && self.is_folding()
+            || self.standing() == SyncStatus::Current
+        {
+            let stays = self.stays_connected && self.pocket.is_on_screen();
+            self.parts.retirer.poll(&mut self.replica, stays, now_ms);
+        }
         if self.standing() == SyncStatus::Current {
             self.replica.session.note_current();
         }

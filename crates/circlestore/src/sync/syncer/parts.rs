@@ -17,6 +17,7 @@ use crate::{
         publish::Publishing,
         recovery::reporter::Reporter,
         replica::Replica,
+        retirer::Retirer,
         send::sender::Sender,
         session::{Session, phase::EndReason},
         signal::Signal,
@@ -31,6 +32,7 @@ pub(super) struct Parts {
     pub files: FileTransfers,
     pub handovers: Handovers,
     pub reporter: Reporter,
+    pub retirer: Retirer,
 }
 
 impl Parts {
@@ -42,6 +44,7 @@ impl Parts {
             files: FileTransfers::default(),
             handovers: Handovers::default(),
             reporter: Reporter::default(),
+            retirer: Retirer::default(),
         }
     }
 

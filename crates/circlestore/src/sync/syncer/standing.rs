@@ -114,6 +114,7 @@ impl Outlook<'_> {
             || self.parts.handovers.is_busy(session.is_awaited())
             || self.replica.upkeep.shrinker == Shrinker::Shrinking
             || (self.owes_its_share && self.parts.publishing.publisher.is_busy())
+            || (self.owes_its_share && self.parts.retirer.is_busy())
             || self.replica.upkeep.merger.holds_up(self.owes_its_share)
         {
             SyncStatus::Working

@@ -93,6 +93,41 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     }
 
     /**
+     * Syncs, and moves the rows that are older than their table's `keep` to archives, wherever this user may.
+     * [onProgress] is told how many rows have been handled, and of how many.
+     */
+    suspend fun retire(dryRun: Boolean = false, onProgress: (Long, Long) -> Unit = { _, _ -> }): Retired =
+        checkNotNull(finish(core.retiringJob(dryRun), onProgress).retired)
+
+    /** Runs one query of the retired rows whose times are from [from] to [to]. It fetches the archives that it needs. */
+    suspend fun queryArchives(
+        sql: String,
+        vararg parameters: Any?,
+        circle: String? = null,
+        from: String? = null,
+        to: String? = null,
+        onProgress: (Long, Long) -> Unit = { _, _ -> },
+    ): List<Row> {
+        val job = core.archiveQueryJob(sql, parameters.toValues(), circle, from, to)
+        return checkNotNull(finish(job, onProgress).rows).toRows()
+    }
+
+    /** Queues the write that brings back all the rows of an archive, by its id in `circlestore_archives`. */
+    suspend fun restoreArchive(archive: String): Undone =
+        checkNotNull(finish(core.archiveRestoreJob(archive)) { _, _ -> }.undone)
+
+    private suspend fun finish(job: CoreArchiveJob, onProgress: (Long, Long) -> Unit): ArchiveStep = job.use {
+        var told = 0uL
+        var step = dispatched { job.advance() }
+        while (!step.ended) {
+            if (step.done != told) onProgress(step.done.toLong(), step.total.toLong())
+            told = step.done
+            step = dispatched { job.advance() }
+        }
+        step
+    }
+
+    /**
      * Brings back what [write] deleted in the last week, with its cascades and its nulled references.
      * With [ontoPresentRows], whichever row has a deleted one's key gets its children and references.
      */

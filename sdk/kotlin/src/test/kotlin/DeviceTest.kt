@@ -59,6 +59,18 @@ class DeviceTest {
     }
 
     @Test
+    fun `old rows are retired, queried and restored`() = withDevice { ada ->
+        ada.verdict(ada.migrate("CREATE TABLE shift (day TEXT PRIMARY KEY) /* keep: 9 days by day */"))
+        ada.execute("INSERT INTO shift VALUES ('2020-03-01'), ('2020-04-01'), (date())")
+        var told = 0L
+        ada.retire { done, _ -> told = done }
+        assertEquals(2L to 1, told to ada.query("SELECT * FROM shift").size)
+        assertEquals(listOf(mapOf("day" to "2020-03-01")), ada.queryArchives("SELECT * FROM shift", to = "2020-03-31"))
+        ada.restoreArchive(ada.query("SELECT id FROM circlestore_archives").single()["id"] as String)
+        assertEquals(3, ada.query("SELECT * FROM shift").size)
+    }
+
+    @Test
     fun `every call of the TypeScript SDK is here`() {
         val declaration = Regex("""^  (?:async )?(?!constructor)(\w+)[(<]""", RegexOption.MULTILINE)
         val calls = declaration.findAll(File("../typescript/src/device.ts").readText()).map { it.groupValues[1] }
