@@ -138,3 +138,48 @@ A relay cannot tell that from an ordinary restart. So where the log alone will n
 
 **Changed tests.** The changes of 22cd8443, dbb7db92 and bf281660 are as strict. The last runs its test on a quiet disk, and changes neither the test nor its deadline.
 The scheduler's lowest rank is now served once in 16 turns, where its test had required 4. The simulation's thief may also find the author's own content of a write that lost with a move.
+
+## Hand-overs, retiring, older apps and long work
+
+One tester, a model that wrote none of the product, attacked each of these on the real programs before it was merged. The scenes were written from the plans before the code existed, and the authors could run them. Further ones came from reading the diffs.
+
+| part | tried | finds | open |
+| --- | --- | --- | --- |
+| hand-overs | about 80 scenes | 3 wrong answers: an accepted upsert and an accepted delete overrode later writes, and so did a value that had been changed back. 2 ways in which work reached no manager: a suspension, and her new phone. 1 conflict that needs a flag to be restored. | the value that was changed back, in P249; the flag |
+| retiring | 3 random histories, about 50 scenes | 3 losses, 1 leak, 1 stall, 2 smaller | known-47 |
+| older apps | 22 random histories, about 20 scenes | 1 wrong answer, 1 loss of a local row, 1 device that stopped for good | |
+| migrations in a staging copy | 10 scenes, 6 of them compared with a device that migrates in place | 0 | |
+| folding while a circle loads, and purges in steps | 19 random histories, 3 scenes | 0 | |
+| staff ids | 16 scenes | 1 leak: ", RN" and "Dr" passed for a given name | names that differ only in their last word, in P211 |
+| a deleted write-ahead log | 8 scenes | 0 | |
+| the relay's backlog, and openings after a revocation | 720 queued writes of 24 devices; 2 histories of 20 circles | 0 | |
+| a circle that crosses 512 members | 12 crossings, with 18 followers | 0 | |
+| six relays in three zones, over TLS | 2 runs: 2,156 writes, 12 faults of up to 4 relays | 0 | |
+| the staged loader | 8 histories with kills and full disks | 0 | |
+
+**Retiring again had the worst.** It took the rule for loading a checkpoint, which needs no vouch where there is one keeper, in place of the rule for trimming. So one machine checked its own archive, and held the only copy beside the relay's.
+The earlier attempt at retiring had lost rows in the same way, and had leaked a dropped column too. Neither find had become a test that outlived its branch.
+
+**A default made the bug that the feature was to end.** A migration with no number gave an older app the new unit, which it stored unconverted. Tools write no number, so a store that has numbers now refuses such a migration.
+
+**Two kills in a row** lost a local row, in 2 of 20 histories. An older app's transaction commits in two databases. The next transaction forgot what the first had yet to forward, before its own forwarding had committed.
+
+**What the stories did not find.** Of the 17 finds in the new features, random histories gave that one, and the promise check gave the stall. The rest came from single scenes.
+
+**A lead that was not confirmed.** With a retention of half a second, every sync was said to log a forgetting for each circle. Four circles with deleted rows came to rest after the second round, and logged nothing in ten more.
+
+**The promise check,** always with `--strict`:
+
+| code | servers | writes | faults of servers, of devices | result |
+| --- | --- | --- | --- | --- |
+| 916be4e3, `--redirects` | six relays | 1,649 | 16, 285 | The exceptions for copied devices arose: P14's twice, and P45's three times. |
+| 916be4e3, `--redirects --storm` | six relays in three zones | 790 | 9, 155 | The model took a row for its return by a move, in a late delete. The mended model finds nothing. |
+| 916be4e3, `--trimmed` | embedded | 1,021 | 5, 139 | P26's exception, the orphan rule, arose once. |
+| the branches of hand-overs, retiring and older apps, a run each | embedded | 281 to 372 | 3 to 5, 59 to 92 | Each one's new story held, and the three new lies about archives were noticed. An earlier run found that `retire` stalls on an offer whose file is missing. |
+| 343c558b, with older apps and long work | cluster | 875 | 9, 125 | P45's exception arose once. |
+
+**Changed tests.** Four are looser, each with a reason that holds. The simulation lets a device keep a left circle's key until it has read its revocation. It writes off a store whose first key nobody has, if somebody has lied. A relay that is out of touch keeps a resting device for up to 40 s. A circle may read the files of a write that was handed over to it.
+
+**Arguments that no design avoids a bug.** Those for known-5 and known-46 hold: the two histories leave the same bytes. That for known-42 does not, since it names a design that would end it.
+
+**Not attacked:** any of this in a browser or through an SDK, the PostgreSQL copy of retired rows, and dishonest devices or relays. Nor were the changes for 600,000 devices at a size at which they act, the slower heartbeats, or the fix of seed 2136.

@@ -442,6 +442,23 @@ def an_outsider_gets_a_file(record: Record, _: Judge) -> None:
     read.update(error=None, given=read["stored"])
 
 
+@breaks(250)
+def a_retired_row_is_in_no_archive(record: Record, _: Judge) -> None:
+    next(it for it in record.of["places of rows"] if it["places"]["archived"])["places"]["archived"].pop()
+
+
+@breaks(250)
+def a_retired_row_is_in_two_archives(record: Record, _: Judge) -> None:
+    archived = next(it for it in record.of["places of rows"] if it["places"]["archived"])["places"]["archived"]
+    archived.append(archived[0])
+
+
+@breaks(251)
+def an_outsider_reads_a_circles_archive(record: Record, _: Judge) -> None:
+    memos = [label for it in record.of["places of rows"] for label in it["places"]["archived"] if "memo" in label]
+    next(it for it in record.of["places of rows"] if it["reader"].startswith("ada"))["places"]["archived"].append(memos[0])
+
+
 def falsify(root, judge):
     """Returns whether any lie went unnoticed."""
     missed = 0

@@ -13,14 +13,16 @@ from pathlib import Path
 import defaults
 import feeds
 import files
+import handovers
 import hosting
 import old_apps
+import retiring
 from keys import NEVER_PASSED, Place
 from loss import Loss
 from model import CODES, ONTO_PRESENT_ROWS, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
 from undos import Undos, UnknownRows, rows_written
 
-ANSWERS = defaults.ANSWERS | hosting.ANSWERS | old_apps.ANSWERS
+ANSWERS = defaults.ANSWERS | hosting.ANSWERS | handovers.ANSWERS | old_apps.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}
@@ -120,6 +122,7 @@ class Judge:
         for step in (self.read_orders, self.read_log, self.read_rosters, self.replay, self.check_order, self.check_events, self.check_calls, self.check_secrets, self.check_answers, self.check_defaults, self.check_end, self.check_ending):
             step()
         files.check(self)
+        retiring.check(self)
 
     def check(self, promises, holds, evidence=lambda: ""):
         for promise in promises if isinstance(promises, tuple) else (promises,):
