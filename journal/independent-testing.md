@@ -146,7 +146,7 @@ One tester, a model that wrote none of the product, attacked each of these on th
 | part | tried | finds | open |
 | --- | --- | --- | --- |
 | hand-overs | about 80 scenes | 3 wrong answers: an accepted upsert and an accepted delete overrode later writes, and so did a value that had been changed back. 2 ways in which work reached no manager: a suspension, and her new phone. 1 conflict that needs a flag to be restored. | the value that was changed back, in P249; the flag |
-| retiring | 3 random histories, about 50 scenes | 3 losses, 1 leak, 1 stall, 2 smaller | known-47 |
+| retiring | 3 random histories, about 50 scenes | 3 losses, 1 leak, 1 stall, 2 smaller | known-47; the stall |
 | older apps | 22 random histories, about 20 scenes | 1 wrong answer, 1 loss of a local row, 1 device that stopped for good | |
 | migrations in a staging copy | 10 scenes, 6 of them compared with a device that migrates in place | 0 | |
 | folding while a circle loads, and purges in steps | 19 random histories, 3 scenes | 0 | |
@@ -165,6 +165,8 @@ The earlier attempt at retiring had lost rows in the same way, and had leaked a 
 **Two kills in a row** lost a local row, in 2 of 20 histories. An older app's transaction commits in two databases. The next transaction forgot what the first had yet to forward, before its own forwarding had committed.
 
 **What the stories did not find.** Of the 17 finds in the new features, random histories gave that one, and the promise check gave the stall. The rest came from single scenes.
+
+**Where the features meet,** 15 scenes ran once all were merged, or on their branches. They gave one more find, which is open: an older app's query of archives gets the newest unit. The stall of `retire` is open too.
 
 **A lead that was not confirmed.** With a retention of half a second, every sync was said to log a forgetting for each circle. Four circles with deleted rows came to rest after the second round, and logged nothing in ten more.
 
