@@ -222,6 +222,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [What the checks excuse](excuses-of-the-checks.md) | current |
 | [The promise check, and keys that pass](promise-check-of-passed-keys.md) | replaced by [checking-row-identity](checking-row-identity.md) |
 | [Checking that a write reaches the row that its author meant](checking-row-identity.md) | current |
+| [The whole size on one machine](the-whole-size-on-one-machine.md) | current |
 | [600,000 devices on separate machines](six-hundred-thousand-devices.md) | current |
 | [One lab for one store and for thousands](one-lab-for-many-stores.md) | current |
 

@@ -105,3 +105,10 @@ A seed takes 3 s, where the manual said 1.1. Its profile is flat: the largest fu
 
 **Each crate alone.** `cargo test -p circlestore` did not compile, since only the Python crate turned on `parking_lot/send_guard`. The other sixteen compiled. Checking all takes some 20 minutes of processor time,
 since each set of features checks the dependencies again. So `./run test` checks the library, in 3, and `./run test packaging` checks all.
+
+## A run of 916be4e3 that named no test
+
+The end-to-end suite failed once in CI, and only the log's end was kept, which named the stage alone. The command now repeats each failure after its summary.
+
+At a load of 90, two tests of purges failed as `SyncTimeout`, and the other 402 passed three times. A follower tried 4,000 times to empty its log while a reader was in the way. That was meant to take 2 s, and took 5 s or more,
+during which it read no socket and answered no other process's sync. Now the caller of a sync waits, for 2 s by the clock, and a follower tries again later. No test changed. That this was CI's failure is likely, and not proved.

@@ -1,0 +1,27 @@
+# The whole size on one machine
+
+**The question.** The runs of 30,000 devices had a store of 52,000 rows. What changes with the design's 2 million?
+
+`./run fleet --relay-cores 3 workloads/W.toml --size full --set people.full=N --set load.seconds=S`, on an idle machine of 32 cores and 24 GB of free disk. The code was 916be4e3, without link-time optimisation. **Each is a single run.**
+
+| | `reconnect`, 18 full devices, 60 s | `churn`, 12 full devices, 120 s |
+| --- | --- | --- |
+| violations | five full devices complained of a full disk | none |
+| visible p99: store, circle, spanning | 69, 67, 72 s | 28, 13, 12 s |
+| saved p50; p99 | 52 ms; 70 s | 9 ms; 23 s |
+| saved p99 of writes made singly | 6.2 s | 86 ms |
+| the generator's late starts, p99 | 32 s | 8.2 s |
+| until all are current | 75 s | |
+| a full device loads a circle: p50; p99 | | 0.18 s; 13 s |
+| the keeper replays the store and publishes it | 176 s | 171 s |
+| the slowest first install, with all at once | 183 s | 158 s |
+
+A full device's folder has 800 MB, and a load needs as much again. So that disk holds twelve, and the first run had too many: its waits are of little use.
+
+## What they showed
+
+- **The small store hid the worst waits.** In `churn`, most seconds had a p99 of 20 to 60 ms until the rate of changes rose. Then full devices stalled, and their apps' commits started up to 14 s late.
+  A purge rewrote the table of row identities, which had a row for each of the store's. That is the likely cause, and [circles' identities now have their own](following-copies.md).
+- **A first install took four times as long** as the 40 s that one phone took at 064a63d9. The rows were less compressible, and twelve devices shared a disk. It was not traced.
+
+`join-reload` and `machine-dies` have not run at this size.
