@@ -174,7 +174,7 @@ fn counts(history: &History, access: &Access) -> BTreeMap<String, BTreeMap<Strin
 
 impl Results {
     pub fn write(&self, path: &Path) -> Result<()> {
-        std::fs::create_dir_all(path.with_file_name("."))?;
+        path.parent().map_or(Ok(()), std::fs::create_dir_all)?;
         let written = std::fs::write(path, serde_json::to_vec(self)?);
         written.with_context(|| format!("cannot write {}", path.display()))
     }
