@@ -34,6 +34,22 @@ The relays' daily budgets for changes of membership and for wraps were raised, s
 
 Run 3 leaves out the zone's return in order to get a verdict. That does not mend run 2, whose failure stands. The zone that was cut off had etcd's leader each time, and PostgreSQL's primary only in run 1.
 
+## The figures of run 3
+
+**Only 252 of the 5,000 stores have a verdict:** the largest, and one shard's 251. They had 92,000 devices and 95,000 writes, and no violation. The other shards checked their stores, and then lost their results,
+since the lab could not make the folder of `--out`. There was no time for another run. All 600,000 devices took part, about 570,000 of them connected, and the relays saved about 2,650 writes a second.
+
+| phase | the largest store: saved p50 / p99, ms | visible p50 / p99 | longest wait, s | 251 others: saved p50 / p99 | visible p50 / p99 | longest, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| steady, seconds 25 to 50 | 63 / 412 | 83 / 420 | 24 | 38 / 124 | 41 / 124 | 0.3 |
+| revocations | 90 / 20,700 | 140 / 16,500 | 24 | 50 / 562 | 53 / 2,500 | 3.8 |
+| a relay's machine is lost | 225 / 6,800 | 281 / 7,400 | 7.9 | 170 / 1,570 | 177 / 631 | 3.2 |
+| a zone is cut off, and after | 1,220 / 46,400 | 3,200 / 49,300 | 96 | 3,850 / 79,200 | 3,410 / 90,200 | 172 |
+
+The last row has the worse of its two phases. The largest store's steady phase includes writes that the revocation held up. Its p99 in seconds 10 to 20 was 131 ms to be saved, and 167 to be visible.
+The relays took 25 cores in the steady phase, against a target of 48, and etcd 5.5. They were read from `/proc` each second. The generators' threads were 13 and 63 ms late at p99, over the whole run.
+The medians had not come back down after the revocations when the machine was lost, so that row is not the loss's alone. Why not was not traced.
+
 ## What the runs found, and what changed
 
 Changes 3 to 9 were made together, so only those with figures of their own are measured apart.
