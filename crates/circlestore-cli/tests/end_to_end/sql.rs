@@ -201,7 +201,7 @@ fn a_migration_that_claims_a_later_edition_loses_and_stops_no_device() {
     // This library queues no such migration, so one of the same length is changed in the outbox.
     let (known, newer) = (
         "CREATE VIEW known AS SELECT 42;",
-        "PRAGMA circlestore_edition = 2;",
+        "PRAGMA circlestore_edition = 3;",
     );
     assert_eq!(
         ada.error(&["migrate", &site.file("newer.sql", newer)]),
