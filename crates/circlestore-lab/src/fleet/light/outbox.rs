@@ -516,6 +516,13 @@ impl Light {
         {
             Ok(submission) => Next::Send(submission),
             Err(Unready::Denied(Denial::Rejected(rejection))) => Next::Reject(rejection),
+            // As in the library. Nobody else may have a reason to open it.
+            Err(Unready::NeedsEpoch(audience))
+                if !matches!(intent, Intent::Open { .. })
+                    && self.has_read_all_of(audience, rosters) =>
+            {
+                Next::Open(audience)
+            }
             Err(_) => Next::Wait,
         }
     }
