@@ -1,15 +1,15 @@
-# smoke-1: an add of the lab's smoke workload once never ended
+# smoke-1: an add of the lab's smoke workload never ended
 
-Status: open.
+Status: fixed.
 
-**Found by.** The test command at 3eec29e4, on a machine with over three times as many busy threads as cores.
+**Found by.** The test command at 3eec29e4 and at a494ab02, on a machine with many more busy threads than cores.
 
-**How it showed.** A light device's add to a circle, made 2 s before the load ended, was neither saved nor rejected within 120 s. `the_smoke_workload_keeps_every_promise_across_two_processes` failed.
+**How it showed.** A light device's add to a circle, made 2 s before the load ended, was neither saved nor rejected within 120 s. Stopping the lab for 1.6 s at that moment showed it in 7 of 16 runs at a494ab02, and in none of 8 at 916be4e3.
 
-**Cause.** Not known. A light device is the lab's own, and waits where a real one would open an epoch. But no change met that wait in 12 runs that printed it.
+**Cause.** The add needed a new epoch. A real device opens one. A light device, which is the lab's own, waited for someone else to, and after the load nobody did.
 
-**Fix.** None. 48 further runs on a machine as busy all passed. The test is unchanged.
+**Fix.** A light device opens it. With that stop, 8 of 8 runs passed. No test or checker changed.
 
-**Test.** That test, by chance. There is no expected failure, since it could not be staged again.
+**Test.** The smoke workload's tests, by chance.
 
 **Cost.** None.
