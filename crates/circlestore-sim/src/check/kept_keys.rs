@@ -64,7 +64,7 @@ impl Checker {
         found.map(|(_, author, change)| (author, change))
     }
 
-    /// Whether the openings in `(since, through]` lead back to every earlier epoch of a circle.
+    /// Whether the openings in `(since, through]` lead back to every earlier epoch of a circle that is not void.
     fn are_shown(&self, circle: Audience, since: u64, through: u64) -> bool {
         let openings = self
             .changes()
@@ -73,12 +73,13 @@ impl Checker {
             Vec::from_iter(openings.filter_map(|(at, _, it)| Some((at, it.change.opening()?))));
         let mut shown = BTreeSet::new();
         for (at, opening) in openings.iter().rev() {
-            shown.extend(&opening.void);
             if *at > since || shown.contains(&opening.epoch) {
                 shown.insert(opening.epoch);
                 shown.extend(opening.back.iter().map(|it| it.0));
             }
         }
+        // Nobody waits for a voided key. But nobody has shown it either, so its links lead nowhere.
+        shown.extend(openings.iter().flat_map(|it| &it.1.void));
         let newest = openings.last().filter(|it| it.0 > since);
         newest.is_some_and(|it| (0..it.1.epoch.0).all(|epoch| shown.contains(&Epoch(epoch))))
     }
