@@ -48,6 +48,12 @@ pub(crate) fn has_parcel(database: &Database, write: WriteId) -> Result<bool> {
     Ok(!(database.select(sql, [write.to_string()], |_| Ok(()))?).is_empty())
 }
 
+/// Whether the write has a parcel that a relay has refused.
+pub(crate) fn is_refused(database: &Database, write: WriteId) -> Result<bool> {
+    let sql = "SELECT 1 FROM circlestore__handed_over WHERE id = ? AND state = 'refused' AND parcel IS NOT NULL";
+    Ok(!(database.select(sql, [write.to_string()], |_| Ok(()))?).is_empty())
+}
+
 /// The first parcel after the one with this number that is to be sent, with its own number and its write.
 pub(crate) fn next_due(database: &Database, after: i64) -> Result<Option<(i64, WriteId, Vec<u8>)>> {
     let sql = "SELECT number, id, parcel FROM circlestore__handed_over WHERE is_due AND number > ? ORDER BY number LIMIT 1";

@@ -17,7 +17,11 @@ use crate::{
 };
 
 /// Hands over the writes of a suspended device that it has never signed. They stay queued, since it may be reinstated.
-pub(in crate::sync) fn hand_over_unsent(batch: &mut Batch<'_>) -> Result<()> {
+/// Those that a relay has refused are sealed anew only if `retries_refused`.
+pub(in crate::sync) fn hand_over_unsent(
+    batch: &mut Batch<'_>,
+    retries_refused: bool,
+) -> Result<()> {
     let (database, state) = (&*batch.database, &*batch.sync_state);
     let is_unsent = |it: &&Item| {
         !it.may_be_signed
@@ -25,7 +29,12 @@ pub(in crate::sync) fn hand_over_unsent(batch: &mut Batch<'_>) -> Result<()> {
             && !in_doubt::is_in_doubt(database, state, &batch.identity, it, Rejection::AccessLost)
     };
     let unsent = database.outbox().items().iter().filter(is_unsent);
-    (Vec::from_iter(unsent.map(|it| it.id)).into_iter()).try_for_each(|id| hand_over(batch, id))
+    for id in Vec::from_iter(unsent.map(|it| it.id)) {
+        if retries_refused || !handovers::is_refused(batch.database, id)? {
+            hand_over(batch, id)?;
+        }
+    }
+    Ok(())
 }
 
 /// Seals a queued write, which settles that hand-over from then on. No copy of the device may have sent it.

@@ -99,6 +99,9 @@ pub struct Syncer {
     awaits_an_answer: bool,
     /// A relay has put off the hand-overs of this revoked or suspended device, which tries again when it is next started.
     is_put_off: bool,
+    /// The suspension during which hand-overs were last delivered. Every greeting ends with word of it, so a device that
+    /// then offered its refused ones again would connect without end, and never tell the app that it is suspended.
+    delivered_during: Option<Position>,
     /// An earlier connection ended with entries unanswered, and no later one has done better.
     left_unanswered: bool,
 }
@@ -128,6 +131,7 @@ impl Syncer {
             may_have_to_reload: true,
             awaits_an_answer,
             is_put_off: false,
+            delivered_during: None,
             left_unanswered: false,
         };
         syncer.route_signals();
@@ -514,8 +518,10 @@ impl Syncer {
                 && self.is_suspended()
                 && !self.replica.session.is_over()
             {
-                self.replica
-                    .transact_with(Durability::Durable, handing_over::hand_over_unsent)?;
+                let retries_refused = self.delivered_during != self.suspended_at();
+                self.replica.transact_with(Durability::Durable, |batch| {
+                    handing_over::hand_over_unsent(batch, retries_refused)
+                })?;
                 if self.must_hand_over() {
                     self.hearing().reconnect_in(Mode::HandingOver);
                     return Ok(());
@@ -915,6 +921,11 @@ impl Syncer {
         }
     }
 
+    fn suspended_at(&self) -> Option<Position> {
+        let store = self.replica.sync_state.rosters.store();
+        store.suspended_at(self.replica.identity.id())
+    }
+
     fn must_hand_over(&self) -> bool {
         let has_due = || (self.replica.device.lock()).read(|it| handovers::has_due(it));
         (self.replica.sync_state.revoked || self.is_suspended())
@@ -934,6 +945,7 @@ impl Syncer {
             self.parts.handovers.poll(&mut self.replica, now_ms)?;
             if !self.parts.handovers.is_busy(false) {
                 self.is_put_off = self.must_hand_over();
+                self.delivered_during = self.suspended_at();
                 let next = self.first_mode();
                 self.hearing().reconnect_in(next);
             }
