@@ -40,11 +40,20 @@ impl World {
             }
             self.settle()?;
         }
+        // Only now, so that every reset that a relay might admit has been tried.
+        let keyless = BTreeSet::from_iter(self.lacking().into_iter().map(|(_, it)| it));
+        for audience in keyless {
+            if self.needs_a_forbidden_reset(audience)? {
+                self.write_off(audience)?;
+            }
+        }
         let (keys, routes) = (self.lacking(), self.without_a_route());
-        Err(violation!(
+        ensure!(
+            keys.is_empty() && routes.is_empty(),
             Liveness,
             "nothing helps: {keys:?} lack a key, and {routes:?} a route"
-        ))
+        );
+        Ok(())
     }
 
     /// Waits until no device is without a route to an audience, but those that are excused.
@@ -138,6 +147,16 @@ impl World {
         let has_a_route = has_first_key && self.checker.has_a_true_route(audience, &held, &chunks);
         let is_held = (self.present().into_iter()).any(|phone| self.has_rows(phone, audience));
         Ok(!is_held && !has_a_route)
+    }
+
+    /// No reader's device has the rows, and the only route to them is by a reset that would spoil the
+    /// second checkpoint under the trim point.
+    fn needs_a_forbidden_reset(&mut self, audience: Audience) -> Checked<bool> {
+        let (held, chunks) = (self.epochs_held(audience)?, self.relays.chunks(self.store));
+        let is_held = (self.present().into_iter()).any(|phone| self.has_rows(phone, audience));
+        Ok(!is_held
+            && self.checker.has_a_true_route(audience, &held, &chunks)
+            && !self.checker.has_a_permitted_route(audience, &held, &chunks))
     }
 
     fn write_off(&mut self, audience: Audience) -> Checked {

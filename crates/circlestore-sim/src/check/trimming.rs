@@ -138,6 +138,37 @@ impl Checker {
         held: &BTreeSet<Epoch>,
         chunks: &BTreeSet<Hash>,
     ) -> bool {
+        self.has_a_route_if(audience, held, chunks, |_| true)
+    }
+
+    /// The same, without a reset that would leave what is trimmed on the word of one user. A relay
+    /// refuses that one, even where her word is true.
+    pub fn has_a_permitted_route(
+        &self,
+        audience: Audience,
+        held: &BTreeSet<Epoch>,
+        chunks: &BTreeSet<Hash>,
+    ) -> bool {
+        self.has_a_route_if(audience, held, chunks, |since| {
+            let spared = || {
+                let kept = self.kept(audience, chunks);
+                kept.filter(|(at, _)| *at < since).map(|(_, it)| it)
+            };
+            spared().map(|it| it.publisher).all(|user| {
+                let others = spared().filter(|it| it.stood_alone || it.publisher != user);
+                reach(others, |_| true) >= self.trimmed.latest(audience)
+            })
+        })
+    }
+
+    /// `may_reset` is given the position at which the first epoch to be given up began.
+    fn has_a_route_if(
+        &self,
+        audience: Audience,
+        held: &BTreeSet<Epoch>,
+        chunks: &BTreeSet<Hash>,
+        may_reset: impl Fn(u64) -> bool,
+    ) -> bool {
         let is_lost =
             |epoch: &Epoch| !held.contains(epoch) && !self.void.contains(&(audience, *epoch));
         let parts = self
@@ -172,7 +203,8 @@ impl Checker {
             u64::MAX,
         ) || unreadable
             .first()
-            .is_some_and(|(_, epoch)| leads_to(gone, self.opening_of(audience, *epoch)))
+            .map(|(_, epoch)| self.opening_of(audience, *epoch))
+            .is_some_and(|since| leads_to(gone, since) && may_reset(since))
     }
 
     /// Whether, at some time since the last write that was trimmed, no other user read the circle.
