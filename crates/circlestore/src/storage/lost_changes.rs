@@ -197,10 +197,13 @@ pub(crate) fn compare(database: &Database, audience: Audience, position: Positio
          WHERE {in_copy} AND error IS NULL AND earlier_form IS NOT ''"
     );
     database.run(&sql, (&name, ids.start, ids.end, at))?;
-    // A row that was a conflict in the copy was not deleted there. Its write has won since.
+    // A row that was a conflict in the copy was not deleted there, if its write has won since. A conflict that is still
+    // in view says nothing of the row that has its key.
     let sql = format!(
         "SELECT position, table_name, content FROM circlestore__held_over
-         WHERE {in_copy} AND error <> 'ParentDeleted'"
+         WHERE {in_copy} AND error <> 'ParentDeleted' AND (table_name, content) NOT IN
+           (SELECT table_name, content FROM circlestore_conflicts
+            WHERE audience = ?1 AND table_name NOT NULL AND content NOT NULL)"
     );
     for conflict in database.select(&sql, place, |row| loose_row(audience, row))? {
         comparison.note(NO_ROW, &conflict)?;
