@@ -57,6 +57,20 @@ impl Row {
         }
     }
 
+    /// From the result of [`all_rows`](super::tables::all_rows).
+    pub fn all(tables: &[Table], result: &[Vec<Value>]) -> impl Iterator<Item = Self> {
+        result.iter().map(|cells| {
+            let table = cells[0].to_json().as_u64().unwrap_or_default() as usize;
+            let audience = cells[1].as_text().and_then(|it| it.parse().ok());
+            Self::new(
+                tables,
+                table,
+                audience.unwrap_or(Audience::Store),
+                &cells[2..],
+            )
+        })
+    }
+
     /// The row that it is meant to reference, unless its reference is NULL.
     pub fn parent(&self) -> Option<&str> {
         let stamp = self.parent_stamp.as_deref().unwrap_or_default();
@@ -80,16 +94,7 @@ impl Rows {
 
     /// From the result of [`all_rows`](super::tables::all_rows).
     pub fn read(tables: &[Table], result: &[Vec<Value>]) -> Checked<Self> {
-        Self::of(result.iter().map(|cells| {
-            let table = cells[0].to_json().as_u64().unwrap_or_default() as usize;
-            let audience = cells[1].as_text().and_then(|it| it.parse().ok());
-            Row::new(
-                tables,
-                table,
-                audience.unwrap_or(Audience::Store),
-                &cells[2..],
-            )
-        }))
+        Self::of(Row::all(tables, result))
     }
 
     pub fn at(&self, place: &Place) -> Option<&Row> {
