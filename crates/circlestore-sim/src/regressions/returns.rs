@@ -484,6 +484,8 @@ fn restore_behind_an_early_change(
         world.restart_relays(limits);
         world.until(|world| !world.states_of_writes(NURSE).contains(&"pending".into()))?;
         world.take_offline(NURSE);
+        // An add by someone who has not read the removal would be superseded.
+        world.settle()?;
         meanwhile(world, circle, leaver)?;
         // The removal is deleted in the first round, and the writes push its receipt out in the second.
         for circle in [circle, other] {
