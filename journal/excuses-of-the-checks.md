@@ -38,3 +38,11 @@ The eight seeds that failed at 81ace2fc all held. That proves little, since the 
 
 **What failed.** The promise check was made to try a plain `restart`, and to pass `--destroy` only if the status said `loss`. In its one run, seed 9701 with `--behind`, it never did pass it.
 The admin's syncs failed for 60 s, and a sleeping device's write was still pending at its last sync, which comes before `restart --end`. The cause was not found, so the check is as it was.
+
+## Three more, from seeds 340 and 878 and the token test
+
+Each was read by someone who did not write it.
+
+- **A voided epoch's links** count as showing earlier keys only if a later opening leads to that epoch. The checker had demanded an erasure that P237 forbids.
+- **A circle is written off** if all remedies have failed, no reader has its rows, and its only route needs a reset that the relay must refuse, since a trimmed log depends on that epoch.
+- **A token may be there twice after a lost log** if a lost write had given the row another key, the old row has been changed since, and the reader lists the delete as `ChangedSinceRead`.
