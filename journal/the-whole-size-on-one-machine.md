@@ -24,4 +24,16 @@ A full device's folder has 800 MB, and a load needs as much again. So that disk 
   A purge rewrote the table of row identities, which had a row for each of the store's. That is the likely cause, and [circles' identities now have their own](following-copies.md).
 - **A first install took four times as long** as the 40 s that one phone took at 064a63d9. The rows were less compressible, and twelve devices shared a disk. It was not traced.
 
-`join-reload` and `machine-dies` have not run at this size.
+## `churn` again, at a494ab02
+
+One run of the same command, on another such machine, had no violation. The generator has changed too, so no change's own gain is known.
+
+| | 916be4e3 | a494ab02 |
+| --- | --- | --- |
+| visible p99: store, circle, spanning | 28, 13, 12 s | 0.74, 0.62, 0.68 s |
+| saved p99 | 23 s | 0.46 s |
+| the longest wait | 37 s | 2.0 s |
+| a full device loads a circle: p50; p99 | 0.18 s; 13 s | 0.16 s; **35 s** |
+| the slowest first install | 158 s | 165 s |
+
+The target for the first is 0.1 s. The slowest loads of a circle have got slower, which was not traced.
