@@ -13,11 +13,15 @@ const BESIDE_THE_MARK: u64 = 4032;
 
 #[test]
 fn an_insert_with_its_share_of_page_splits_writes_under_a_seventh_of_a_page() {
-    let (disk, _, connection) = start(key());
-    insert_random(&connection, 20_000, 40);
-    let before = disk.bytes_written();
-    (0..4000).for_each(|_| insert_random(&connection, 1, 40));
-    let each = (disk.bytes_written() - before) / 4000 - BESIDE_THE_MARK;
+    let in_one_file = || {
+        let (disk, _, connection) = start(key());
+        insert_random(&connection, 20_000, 40);
+        let before = disk.bytes_written();
+        (0..4000).for_each(|_| insert_random(&connection, 1, 40));
+        (disk.bytes_written() - before) / 4000 - BESIDE_THE_MARK
+    };
+    // The keys are random, so one file's figure strays from the mean by about 9 bytes.
+    let each = (0..12).map(|_| in_one_file()).sum::<u64>() / 12;
     assert!(each < 4096 / 7, "{each}");
 }
 
