@@ -1,7 +1,7 @@
 # The promise check on format 7
 
 Format 7 changed how deletes are undone, how late writes are converted, the order of sending, and what happens after a restore. Someone who wrote none of that brought
-[the promise check](../deploy/promise-check/README.md) and [the list of promises](../docs/internals/promises.md) up to date, and ran it on new seeds. This page has every run.
+[the promise check](../deploy/promise-check/README.md) and [the list of promises](../deploy/promise-check/promises.md) up to date, and ran it on new seeds. This page has every run.
 
 All used the test build (`opt-level = 1`), on a 32-core machine whose other work kept its load between 40 and 290. So a run made fewer writes than a quiet one would.
 To repeat one, give `deploy/promise-check/check.py` its seed, seconds and flags. A seed fixes the choices and not the timing.

@@ -4,7 +4,7 @@ The promise check, the simulation and the fault trials on separate machines, wit
 
 ## The promise check
 
-[The promise check](../deploy/promise-check/README.md) holds real devices and servers to [the list of promises](../docs/internals/promises.md), under faults. Whoever ran it wrote none of the product.
+[The promise check](../deploy/promise-check/README.md) holds real devices and servers to [the list of promises](../deploy/promise-check/promises.md), under faults. Whoever ran it wrote none of the product.
 Every run is below, and [the latest](#the-runs-at-718bd88f) come last. They used a debug build unless their notes say otherwise, and all ran on one very busy machine. A run is on the nine-process cluster unless it has `--embedded`, `--restore` or `--control`.
 
 **From dc3332ad on, and short of a restore from an old backup, no saved write was lost or applied twice, no two devices differed, and no removed member showed anything later.
@@ -139,7 +139,7 @@ P45 still holds only with the documents' exception. In most runs some writes on 
 
 - 7200, 7201 and 7203 had none of the additions. From 7213 on, an embedded relay's syncs fail too, and a manager's backup returns after a restart.
 - In 7207 the model did not know that a change names both columns of a key.
-- In 7217 it did not know that the conflicts of a part that cannot be converted are [called `SchemaChanged`](../docs/reference/protocol-rows.md#migrations-in-format-6), whatever its verdict. With that rule, the same record breaks nothing but P45.
+- In 7217 it did not know that the conflicts of a part that cannot be converted are [called `SchemaChanged`](../compatibility/protocol/protocol-rows.md#migrations-in-format-6), whatever its verdict. With that rule, the same record breaks nothing but P45.
 - From 7218 on, it lets a delete lose with the write that had taken its row's children away, as [the guide](../docs/guide/writes.md) has come to say.
 - The first tries of 7209 and 7210 did not start, since the check's files were being replaced.
 

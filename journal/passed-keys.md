@@ -25,7 +25,7 @@ moves, unique values, undecided writes, rows that were edited since, and others.
 ## Holders
 
 So the fold decides once, when a row comes to a key, whether it is the row that left. If not, the key gets a **holder**: the write that passed it. A part names the holders that its author saw, and
-is otherwise folded as if its row were only deleted. Undos, restores and retries read the same state. [The protocol](../docs/reference/protocol-rows.md#keys-that-pass-to-other-rows) has the rule.
+is otherwise folded as if its row were only deleted. Undos, restores and retries read the same state. [The protocol](../compatibility/protocol/protocol-rows.md#keys-that-pass-to-other-rows) has the rule.
 
 | option | why not |
 | --- | --- |

@@ -516,7 +516,7 @@ Seeds 0 to 6,999 all ran. **One of those 7,000 failed.**
 | --- | --- | --- |
 | 5939 | the checker | A read-only member inherited a circle whose manager had left, and wrote to it. Before those writes were sent, someone joined whom that manager had added, and became the heir in her place. Her device rejected the writes as `NotPermitted`. |
 
-The device was right. [Members who may write come first](../docs/reference/protocol.md) among heirs, and no change to the circle had confirmed her, so she was read-only again.
+The device was right. [Members who may write come first](../compatibility/protocol/protocol.md) among heirs, and no change to the circle had confirmed her, so she was read-only again.
 The checker's own roster said so too. But it noted the time at which someone became read-only only for an `Add`, so it found no cause for the notice.
 
 It now also notes the entry at which an unconfirmed heir becomes read-only again, if she is still a member. That is a cause only for `NotPermitted`, and only for her earlier writes and repairs to that circle.
@@ -587,7 +587,7 @@ With that correction 14379 and seeds 0 to 249 held.
 
 Someone who did not write that correction then checked it, found it sound, and changed no code. The test and seed 14379 were run, and the rest was only read.
 
-- **The checker was wrong.** `docs/reference/protocol-rows.md` says that stage 1 of settling references also runs in a circle "whose part lost", and sets rows aside as `ParentDeleted`. By P5 they stay in the conflicts until they are restored or dismissed.
+- **The checker was wrong.** `compatibility/protocol/protocol-rows.md` says that stage 1 of settling references also runs in a circle "whose part lost", and sets rows aside as `ParentDeleted`. By P5 they stay in the conflicts until they are restored or dismissed.
 - **Other places are judged as before.** If no part has lost there, or no row was set aside, both changed expressions give what they gave. The count of rows comes from the oracle, and not from a device.
 - **A place with both still has one expected verdict and one set of rows.** Those rows come from what the app was shown, so a reset that reorders such conflicts could raise a false alarm.
   So could a restore that names a lost update or delete there, which the checker would take for an insert. An honest device names lost changes only if they do not fit in a write.

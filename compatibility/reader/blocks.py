@@ -1,4 +1,4 @@
-"""docs/reference/protocol-rows.md: the blocks of a checkpoint of format 7."""
+"""compatibility/protocol/protocol-rows.md: the blocks of a checkpoint of format 7."""
 
 import itertools
 import struct

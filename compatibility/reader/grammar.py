@@ -7,7 +7,7 @@ import re
 import struct
 from pathlib import Path
 
-PAGES = sorted((Path(__file__).parents[2] / "docs/reference").glob("protocol*.md"))
+PAGES = sorted((Path(__file__).parents[1] / "protocol").glob("protocol*.md"))
 BITS = {"uint": 64, "uint32": 32, "uint16": 16}
 
 

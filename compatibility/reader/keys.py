@@ -1,4 +1,4 @@
-"""The sections Bytes, Keys and Codes of docs/reference/protocol.md."""
+"""The sections Bytes, Keys and Codes of compatibility/protocol/protocol.md."""
 
 import base64
 import hmac

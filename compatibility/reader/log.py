@@ -1,4 +1,4 @@
-"""The sections Entries and Rosters of docs/reference/protocol.md: signatures, chains and keys.
+"""The sections Entries and Rosters of compatibility/protocol/protocol.md: signatures, chains and keys.
 
 It does not judge who has the right to a change.
 """

@@ -1,4 +1,4 @@
-"""docs/reference/protocol-rows.md: parts, a circle's digest, and the chunks of a checkpoint."""
+"""compatibility/protocol/protocol-rows.md: parts, a circle's digest, and the chunks of a checkpoint."""
 
 import struct
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Records real devices and servers under faults, and checks the record against docs/internals/promises.md. Run it from the project's root."""
+"""Records real devices and servers under faults, and checks the record against deploy/promise-check/promises.md. Run it from the project's root."""
 import argparse
 import os
 import shutil

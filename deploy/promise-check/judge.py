@@ -1,4 +1,4 @@
-"""Checks a record against the promises. The numbers are those of docs/internals/promises.md."""
+"""Checks a record against the promises. The numbers are those of deploy/promise-check/promises.md."""
 import gzip
 import json
 import re
@@ -1229,7 +1229,7 @@ class Judge:
         print("Faults:", ", ".join(f"{name} {n}" for name, n in sorted(Counter(f"{it['on']} {it['what']}" for it in self.of["fault"]).items())))
         for line in self.remarks + [f"THE RECORDER FAILED in {it['thread']}: {it['trace']}" for it in failures]:
             print(line)
-        promises = re.findall(r"^- \*\*P(\d+)\.\*\* (.*)", (Path(__file__).resolve().parents[2] / "docs/internals/promises.md").read_text(), re.M)
+        promises = re.findall(r"^- \*\*P(\d+)\.\*\* (.*)", Path(__file__).with_name("promises.md").read_text(), re.M)
         for number, text in promises:
             number, text = int(number), text[:70].rsplit(" ", 1)[0] + "…"
             if evidence := self.broken[number]:

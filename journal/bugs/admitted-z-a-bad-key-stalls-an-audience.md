@@ -17,7 +17,7 @@ But it failed in two staged cases, and was taken out:
 - A relay kept one wrap from one member of a circle of two. Her device gave the epoch up, and the other's honest, applied write was gone from the tables. A missing wrap looks the same whether its sender or the relay is at fault, so an automatic reset turns a delay into lost rows.
 - One member had a paper key, which never asks. The stall was as before. So it is with any device that is offline.
 
-A rule that waits for fewer asks makes the first case easier. So no rule for readers can end the stall and keep [the promise](../../docs/internals/promises.md) that only `--destroy` gives up a key.
+A rule that waits for fewer asks makes the first case easier. So no rule for readers can end the stall and keep [the promise](../../deploy/promise-check/promises.md) that only `--destroy` gives up a key.
 It could be prevented if a relay could check that all wraps hold the same key. That takes another kind of wrap, with a proof, which no app of format 6 could open. It was not built.
 
 **Tests.** `a_key_that_a_relay_keeps_from_all_other_members_costs_no_honest_write` guards against such a rule. `a_member_who_writes_under_a_key_that_she_gives_to_nobody_stops_no_reader`, in `attacks/last_copies.rs`, is expected to fail.

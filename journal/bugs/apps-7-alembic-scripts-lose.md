@@ -13,7 +13,7 @@ A first fix had the admin's device respell Alembic's one statement. It did not h
 **Tests.** `a_migration_that_ends_by_updating_the_revision_applies`, in `crates/circlestore/tests/attacks/tools.rs`. `a_migration_updates_a_key_that_nothing_references_and_late_changes_then_lose` and the two after it, in `rows/tests/fold/kept_rows.rs`.
 The last of those is the test of rows-7, whose table now has a reference to it.
 
-**Cost.** A rule of the fold, for migrations that are [revised three times](../../docs/reference/protocol-rows.md). Late changes lose even if the statement matched no row. An update of a referenced key still loses.
+**Cost.** A rule of the fold, for migrations that are [revised three times](../../compatibility/protocol/protocol-rows.md). Late changes lose even if the statement matched no row. An update of a referenced key still loses.
 
 **Attacked.** Staged with real processes, each ending with a device that joins: swapped keys before and after a rebuild or a change of key, with late deletes and inserts; a reference from a circle that is added afterwards, and one in the same migration;
 a referenced table whose keys are swapped in its copy; `first` and `sum` columns, `NOCASE` and integer keys, a key that is a reference, an audience column, and a search index. All held, and devices agreed. No checkpoint was staged.

@@ -11,6 +11,6 @@ The whole write lost as `Malformed`, and its conflict had only the row's key. If
 
 **Tests.** `a_late_value_is_kept_if_the_column_that_it_moved_to_has_been_dropped_too`, in `rows/tests/fold/late_writes.rs`, failed without the fix. The two after it show that a value which lives on leaves no conflict, and that older logs keep their verdicts.
 
-**Cost.** A rule of the fold, for drops by migrations that are [revised three times](../../docs/reference/protocol-rows.md). A write that has missed only older ones fares as before.
+**Cost.** A rule of the fold, for drops by migrations that are [revised three times](../../compatibility/protocol/protocol-rows.md). A write that has missed only older ones fares as before.
 
 **Attacked.** Staged with a value that was copied to two columns and on to a third over four migrations, for an update and an insert. Also in a circle that a member joined afterwards, with the write before and after the last drop. All held, and devices agreed.

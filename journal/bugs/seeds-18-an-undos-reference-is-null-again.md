@@ -6,7 +6,7 @@ Status: fixed. The device showed a wrong row until its writes were logged. The l
 Without syncing in between, a member then restored a lost write that pointed visit 3 at the deleted client 400, undid the delete of client 500, and later undid that of client 400.
 Her device showed visit 3 with client 500. Once all was logged, the first device to be checked had NULL there, although nobody else had written.
 
-**Cause.** A write that clears a reference takes it out of the earlier delete's record ([the rule](../../docs/reference/protocol-rows.md#deleted-rows)). Only the fold of the log did that, and not the fold that shows undecided writes.
+**Cause.** A write that clears a reference takes it out of the earlier delete's record ([the rule](../../compatibility/protocol/protocol-rows.md#deleted-rows)). Only the fold of the log did that, and not the fold that shows undecided writes.
 The restore changed visit 3 from client 200 to NULL, since client 400 was gone. While it was undecided, the undo found a NULL and a whole record, and so showed client 500.
 In the log the restore erased the record first, and the undo set nothing, as [the guide](../../docs/guide/undoing.md#what-comes-back) promises. No migration or restore is needed: it is enough to set a reference, clear it and undo, all offline.
 

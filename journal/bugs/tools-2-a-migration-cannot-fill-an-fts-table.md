@@ -11,7 +11,7 @@ If nothing feeds it in the end, that is refused with a message that says so.
 
 **Tests.** `a_migration_fills_and_changes_an_index_that_nothing_feeds`, in `rows/tests/fold/full_text.rs`, failed without the fix. The two after it show what has not changed.
 
-**Cost.** A rule for migrations that are [revised three times](../../docs/reference/protocol-rows.md). A migration still cannot read an index, and reads `INDEX__rows` instead.
+**Cost.** A rule for migrations that are [revised three times](../../compatibility/protocol/protocol-rows.md). A migration still cannot read an index, and reads `INDEX__rows` instead.
 
 **Not a bug.** One migration cannot both rename and rebuild a circle table that a trigger indexes. The trigger's text changes, so the rule that [a name goes on showing the same of circles](../../docs/guide/migrations.md#a-migration-cannot-reach-into-circles) refuses it by name, and nothing is queued. As two migrations it applies.
 
