@@ -46,3 +46,23 @@ A write can now pass a change, so only one that waits for the change shows that 
 - A revocation that names both a device and a code that is still pending waits for that code. Make them two calls.
 - A revocation is sent together with the store's next key, which takes seconds to wrap for 30,000 devices.
 - Roster changes still go one to a round trip.
+
+## The three lanes
+
+The outbox has three **lanes**, so that shutting someone out never waits for routine work.
+
+| lane | holds | an item waits for |
+| --- | --- | --- |
+| urgent | removals of other users, revocations of other users and devices, a reset of the store, the naming of a keeper | nothing, unless it names a circle or a code that is itself still pending |
+| changes | all other changes of members, rights and settings, and codes | all earlier urgent items and changes, and earlier writes to its circle |
+| writes | writes and migrations | all earlier urgent items and writes, and earlier changes to its circles |
+
+A change of rights or settings, or the revocation of this very device, concerns every write, so neither passes the other.
+
+An urgent item is sent first, even if that means connecting again to get past the writes in flight. Everything else goes out in the order in which it
+was made, unless one lane is held up. The other then goes on.
+
+**A removal takes effect ahead of what you queued before it.** The person may never get your last writes. Once it has applied, she is taken
+out of your pending adds, which then apply without her, and list her in their `content` under `cancelled`. An add with nobody left is rejected as `Superseded`, and so is a pending replacement code for a user whom you revoke by name.
+A revocation that would change nothing waits for your earlier changes, and takes effect if one of them lets her back in.
+To let her read something first, wait until that write is saved before you remove her.

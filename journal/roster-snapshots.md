@@ -73,3 +73,30 @@ Keeping each circle encoded until it is used would save the most. It was not tri
 - A user's first device kept no proof of her invite. So a second admin could claim in a snapshot to have used it. An attack test found that.
 - A founder signed a snapshot before she had published her imported rows.
 - Passes were built at the same time. A line that trusted whoever joins with an invite would have undone them, so a barred member is named by her pass, and her entering is a link of its own.
+
+## What grows with membership
+
+Rosters forget their history at [snapshots](../docs/internals/roster-snapshots.md), which are made without your asking. So their size follows how many
+people and circles you have, and not how long you have had them. [A little still grows](../docs/internals/roster-snapshots.md#what-still-grows).
+
+These figures are for 500 adds and removals an hour in 8,000 circles of ten, with nine days of history kept:
+
+| | after a month | after a year |
+| --- | --- | --- |
+| roster changes so far | 0.7 million | 6.7 million |
+| a relay: changes kept, before wraps and an engine's indexes | 70 MB | 71 MB |
+| a relay: rosters and snapshots, stored | 69 MB | 70 MB |
+| a relay that sequences: in memory | 157 MB | 171 MB |
+| an admin's device: on disk | 27 MB | 28 MB |
+| an admin's device: in memory, on opening and after running | 43 and 53 MB | 43 and 54 MB |
+| an admin's device opens its rosters | 0.28 s | 0.19 s |
+| a nurse joins | 14 MB, 2.4 s | 14 MB, 1.0 s |
+| an admin joins | 43 MB, 10.4 s | 44 MB, 6.0 s |
+
+They are from `cargo run --release -p circlestore-relay --example roster_years -- 365`, with the rosters' code of 44a5d111 and no network. The machine was busy, and much more so for
+the first column, so compare the times only roughly. It leaves out wraps, and only those who join verify signatures. No run has reached five years. One of two years, on earlier code, stored no more than after one.
+
+Memory is the resident size of a process that holds only the rosters, with glibc's allocator. **It misses the aims of 150 MB and 50 MB.** After a month the relay had 113 MB allocated and the admin 39 MB; the rest is
+mostly freed memory that the allocator keeps. With mimalloc, which the `circlestore` program uses, the month's figures were 178 MB and 60 MB.
+
+With 30 replaced phones and 10 hires a day as well, what a nurse is sent grew by 4.6 MB in a year. An admin's device then held 78 MB after two weeks, and a relay 160 MB.

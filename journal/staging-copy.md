@@ -67,3 +67,61 @@ took 95 MB. Eleven hours took 2.1 times the floor there, and a join 6.7 times pl
 - **That a damaged page is reported as damage.** SQLCipher reported one as a lack of memory, in one seed of the simulation.
 - **That a count of failed copies could live in memory.** An app that syncs once and exits would never have got as far as loading in place.
 - **That the copy should wait for the circles' tails.** They come a page at a time, beside the chunks, so the download was nearly over before the load began.
+
+## How a load works
+
+1. The relay offers a **load plan**: the cheapest list of checkpoints that closes the device's gap. The device checks their signatures, and that a second user has [vouched](../docs/guide/catching-up.md#vouches) for the last.
+2. The device downloads their **chunks**, the encrypted pieces that hold the rows. A circle in view that has had many writes gets checkpoints of its own, a **shortcut**. For each circle concerned it also downloads the **tail**: the writes that no checkpoint covers. It keeps each piece on disk as it arrives.
+3. It merges the checkpoints in the order of their keys, so that each row is written once. If a table has many, the edits of its indexes are
+   sorted too, and made afterwards. Then it folds the circles' writes.
+4. It checks the result against the digest (a hash of all the rows) that the last checkpoint states, and shows it in one commit.
+
+The device then replays the store's writes since that checkpoint, and is current.
+
+A circle takes no shortcut across a migration, while the outbox has a write to it, or on a device whose change feed has a consumer. It is then replayed, as it is if its shortcut fails.
+
+Half way through step 3 the rows are in no consistent state, and the app must not see them. One rule decides how that is arranged:
+
+- **A small load runs in place.** It is one transaction, and the app waits for it.
+- **A large load runs in a staging copy** of the database, and the app does not wait.
+
+A load is large if it changes more than 1,000 rows (`CheckpointRules::in_place_rows`), and also more than one row for every ten pages of the
+database. The second condition protects the flash: a copy writes the whole file, which is worth it only when the load would write
+about as much anyway. In a database of 620 MB, a load is large from about 15,000 rows. Rows that arrive in the order of their keys,
+as in a join, count for a third each. While the app is off screen nobody is waiting, and the second condition is one row for every two pages.
+
+A load that stays in place only because of the second condition is too long for a commit to wait for. If the app wants to commit meanwhile, the load is
+rolled back and runs in a staging copy. Queries do wait for it, and so do the commits of other processes.
+
+## The steps of a staging copy
+
+The staging copy is the next numbered file in the device's folder: `circlestore.db.1` beside `circlestore.db`, and so on. In
+an [encrypted folder](../docs/guide/encryption.md) it is a second database in the same file, which shares the first one's pages. It costs nothing to make, so there
+only the first condition above applies. Without a key, an empty file such as `circlestore.db.1-used` says that a copy has been switched in.
+
+1. **Copy.** The device copies the database. Commits go on meanwhile, and from now on each one notes which rows it changes in the outbox, the keys and the local tables.
+2. **Load.** The load runs in the copy in short steps, while the download goes on. It commits at least every four seconds.
+   A load of up to about 16,000 rows runs to its end once it is downloaded, while the rest of the log travels. The app can commit meanwhile.
+3. **Switch.** The device takes the write lock, copies the noted rows over, and puts the app's undecided writes back on top. Then it
+   marks the old file as replaced, and deletes it. Other processes that have the folder open find the mark at their next use, and go on in the new file.
+
+Until the mark is committed, the old file is whole and in use. So nothing that only this device has ever depends on the copy.
+While a circle is joined, other devices' writes go on appearing, and the copy applies them again before the switch. A migration, or the user's removal from
+another circle, waits for that switch, with the writes after it. During a load of the store, other devices' writes appear only after the switch.
+
+| if meanwhile | then |
+| --- | --- |
+| the app writes, from any process | The write commits and is sent. The load goes on. |
+| the app is killed, or the power fails | The next sync goes on from the copy's last commit, and downloads nothing twice. It checks the copy before the switch. |
+| the disk fills | The sync fails with `DiskFull`. The copy is deleted to make room. The rows in view and the downloads stay. |
+| the copy is damaged | `Event::Trouble` carries `StagingCopyDamaged`, and the load starts again in a new copy, with its downloads. |
+| either of those happens twice | The load runs in place, which needs less room. The app waits for it. |
+| the device is revoked, or a reset changes its rows | The copy is deleted, along with what it held. |
+
+A large load needs free space for a second copy of the database. In an encrypted folder it leaves that room for a merge, which alone can delete a copy. Back up or move the whole folder, and never one file of it.
+Restore it into an empty folder: one that holds two devices' databases is refused as `DatabaseDamaged`, until you move one away.
+
+**Leaving a circle** deletes its rows before the device reads past its removal. Over 3,000 rows (up to 48,000 in a large folder with no key) are deleted in a staging copy, and other devices' writes
+wait for that. They are deleted in place if one of the device's own writes to that circle is still waiting for its verdict.
+The tables that held them are then written again, so that [no trace](../docs/guide/encryption.md) stays in the file. Large tables are written in a staging copy,
+while writes go on appearing. If the device loses its connection or is restarted meanwhile, it writes them in place, and the app waits.

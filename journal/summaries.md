@@ -48,3 +48,54 @@ The device's own earlier write fails such a guard too, so 150 offline writes tha
 writes, and the device would have to show that the write holds whether or not those apply. That needs a change to the protocol, and was not built.
 Tags are made with an epoch's key, so after a removal from its circle a guard fails until the device has read the first write of the new epoch. That took 33 s once.
 [The guide](../docs/guide/writes.md#writes-that-need-not-wait) lists the cases. A guard can [now advance](writes-behind-a-backlog.md) past some of these.
+
+## When a write needs a guard
+
+A spanning write is all or nothing. If the store's part loses,
+everybody sees that, and the circle's part loses with it. But outsiders could never learn that a circle's part
+lost, so your device makes sure that it cannot:
+
+1. It sends the write at once if it [need not wait](../docs/guide/writes.md#writes-that-need-not-wait), and otherwise when it is up to date. If the write
+   no longer holds, it goes out **withdrawn**: lost for everyone, with its content in each audience's conflicts.
+2. A circle's part goes straight out if no other write could beat it. That is so when it builds on no undecided
+   write, inserts only under keys that `uuid7()` made in the same transaction, claims no other unique value,
+   references no circle row but its own new ones, updates only columns with no constraint and no merge rule, in tables whose rows anyone may
+   update, updates to no [long value](../docs/guide/writes.md#long-values), is not strict, and deletes nothing.
+3. Any other carries a **guard**: the relay admits it only if the circle has had no write since the device looked that could beat it.
+   Otherwise the device catches up and tries again. You see only `pending` for a little longer.
+4. Like every write, it waits for any [migration](../docs/guide/migrations.md#writes-made-under-the-older-schema) that its device has yet to read.
+   A restore of the store's conflicts looks the same to a relay, and also makes the device catch up first.
+
+The relay cannot read writes, so how exact a guard is depends on what both writes do. Say that a circle's part *only adds* if it inserts rows,
+with at most 64 keys and unique values among them, and updates no column that has a constraint or a merge rule. Inserts into a table that
+[merges them](../docs/guide/merge-rules.md#upsert) do not count, and nor does a part that gives a key to another row.
+
+| the guarded part | its guard fails on |
+| --- | --- |
+| only adds, is not strict, updates to no long value, and updates no row under a write rule | a write that takes one of its keys or unique values, one that does more than add, and one that was sealed under another of the circle's keys |
+| does more, such as a delete | any write to the circle |
+
+The device's own writes count too. So a backlog of spanning writes of the second kind, to one circle, goes out at one for each round trip.
+
+## When a write need not wait
+
+A device that has been offline for hours takes a while to catch up, and one on a poor link may never quite do so. It sends a spanning write at once, as
+it does any other, unless one of these is so:
+
+- The write deletes a store row, or is a move or a restore.
+- A circle's part builds on a row that an undecided write of the device inserted.
+- It needs a guard, and an undecided write of the device deletes a store row.
+- It needs a guard of the second kind above, the schema has write rules, and the store's or the circle's members have changed meanwhile.
+- One of its circles is reloading.
+
+The device may have missed a delete of a store row that its circle rows depend on. That is harmless for a row that the same transaction inserts, or updates
+and references by its primary key. For any other, the guard also fails if a write since has deleted from that row's table, or from a
+table that it references.
+
+After a failure the device fetches only the circle's missed writes, and tries again at once if none of them could beat its own. One could if it takes the same key, or does more than add in the part's
+tables or their parents. For a part that does more than add, any change to a table that references connect with its own could.
+The write then waits until the device has caught up, since only that shows which of them applied. A busy relay serves such a device first.
+
+A write that is sent from behind **loses whole, as `ParentMissing`, if any store row that it updates has been deleted**.
+(Otherwise such an update changes nothing, and the rest of the write applies.) So the visit is never marked done while
+its note is set aside. Writes are sent in order, so one that must wait holds up the writes behind it.

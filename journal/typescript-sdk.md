@@ -65,3 +65,17 @@ One test puts awkward values through the functions that rules may call, in both 
 Which relay is next, how long to pause and how long silence may last moved out of the native driver into `Rotation`, which
 both drivers use. The native one counts bytes, so a large message is never taken for silence. A browser shows only whole
 messages, so there the patience doubles with each round of failures, and time spent computing is not counted.
+
+## Speed beside Rust
+
+`sdk/bench typescript` prints these. A commit is one durable row, made offline. The first load is a `join` of a store of
+100,000 rows with a checkpoint, over loopback. Only the browser's database is encrypted. Both runs shared their 32 cores and
+their disk with other work, at load averages of about 80 and about 130, so compare within a run.
+
+| | commit p50, ms | commit p99, ms | first load, ms |
+| --- | ---: | ---: | ---: |
+| Rust | 0.37, 1.05 | 3.5, 8.5 | 530, 478 |
+| Node | 0.66, 3.76 | 6.1, 12.0 | 549, 644 |
+| Chromium | 2.30, 5.10 | 17.3, 16.5 | 2,429, 2,832 |
+
+These runs were made before the browser moved to SQLCipher, which [slowed its load by about a quarter](one-dialect.md).

@@ -1,4 +1,4 @@
-//! The guides' shell examples do what they say.
+//! The guides' shell examples do what they say, and so do the longer ones in `scenes/`.
 
 use crate::rig::{Guide, Ran, Site, circlestore};
 
@@ -86,6 +86,56 @@ fn the_guide_to_local_tables_and_search_is_true() {
 #[test]
 fn the_guide_to_audits_is_true() {
     follow(include_str!("../../../../docs/guide/audits.md"));
+}
+
+#[test]
+fn the_further_examples_of_permissions_are_true() {
+    follow(include_str!("../scenes/permissions.md"));
+}
+
+#[test]
+fn the_further_examples_of_existing_apps_are_true() {
+    follow(include_str!("../scenes/existing-apps.md"));
+}
+
+#[test]
+fn the_further_examples_of_recovery_are_true() {
+    follow(include_str!("../scenes/recovery.md"));
+}
+
+#[test]
+fn the_further_examples_of_directory_are_true() {
+    follow(include_str!("../scenes/directory.md"));
+}
+
+#[test]
+fn the_further_examples_of_conflicts_are_true() {
+    follow(include_str!("../scenes/conflicts.md"));
+}
+
+#[test]
+fn the_further_examples_of_undoing_are_true() {
+    follow(include_str!("../scenes/undoing.md"));
+}
+
+#[test]
+fn the_further_examples_of_moving_rows_are_true() {
+    follow(include_str!("../scenes/moving-rows.md"));
+}
+
+#[test]
+fn the_further_examples_of_merge_rules_are_true() {
+    follow(include_str!("../scenes/merge-rules.md"));
+}
+
+#[test]
+fn the_further_examples_of_migrations_are_true() {
+    follow(include_str!("../scenes/migrations.md"));
+}
+
+#[test]
+fn the_further_examples_of_audits_are_true() {
+    follow(include_str!("../scenes/audits.md"));
 }
 
 #[test]

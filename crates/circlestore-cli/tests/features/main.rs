@@ -21,7 +21,7 @@ use relays::Relays;
 use rig::{Guide, Site, keeping, sightings};
 
 macro_rules! guides {
-    ($($name:literal),*) => { [$(($name, Guide(include_str!(concat!("../../../../docs/guide/", $name, ".md"))))),*] };
+    ($folder:literal: $($name:literal),*) => { [$(($name, Guide(include_str!(concat!($folder, $name, ".md"))))),*] };
 }
 
 /// It is one test because a cluster takes longer to start than any of its parts takes to run.
@@ -38,24 +38,13 @@ fn every_feature_works_on_a_cluster() {
     sightings::an_admin_sees_how_far_devices_are_and_on_which_schema(
         &relays.found(&Site::new(), sightings::SCHEMA),
     );
-    let guides = guides![
-        "live-queries",
-        "merge-rules",
-        "conflicts",
-        "moving-rows",
-        "migrations",
-        "permissions",
-        "recovery",
-        "encryption",
-        "local-tables",
-        "audits",
-        "files",
-        "change-feed",
-        "retiring"
-    ];
-    for (name, guide) in guides {
+    let pages = guides!["../../../../docs/guide/":
+        "live-queries", "encryption", "local-tables", "files", "change-feed", "retiring"];
+    let scenes = guides!["../scenes/":
+        "merge-rules", "conflicts", "moving-rows", "migrations", "permissions", "recovery", "audits"];
+    for (name, guide) in pages.into_iter().chain(scenes) {
         let site = Site::new();
         guide.follow(&relays.found(&site, &guide.schema()));
-        println!("docs/guide/{name}.md is true");
+        println!("The examples of {name} are true");
     }
 }
