@@ -5,7 +5,7 @@ waited for its device, and so on. Each was added for one bug, and eleven bugs ca
 sweep-2, third-3, third-4, undone-2, undone-8, gap-1). None covered the plainest case: a healthy queue that is only long. A stolen phone went on
 syncing for 484 s behind 5,300 changes of members.
 
-**Chosen.** [Three lanes](../docs/guide/writes.md#the-order-of-sending). What an item waits for is one number: the `seq` of the latest item in one other
+**Chosen.** [Three lanes](#the-three-lanes). What an item waits for is one number: the `seq` of the latest item in one other
 lane. It is worked out from an index of "latest item about this circle, code or right", so queueing stays logarithmic.
 
 | the revocation of a phone, from another process than the one that syncs | queued after | saved after |

@@ -36,7 +36,7 @@ The design also asked for 128-bit ids. With that hash they are not needed.
 
 ## Measurements
 
-The figures are in [Catching up](../docs/guide/catching-up.md#what-grows-with-membership).
+The figures are [at the end](#what-grows-with-membership).
 
 ## Memory
 

@@ -13,7 +13,7 @@ up a commit for 1.4 s. And the simulation, which has one connection, reached non
 ## The design
 
 A small load is one transaction. A large one runs in a copy of the database file, which is then switched in.
-[The guide](../docs/guide/catching-up.md#the-staging-copy) has the steps. Only the chosen options below were built. The others were weighed on paper.
+[The steps](#the-steps-of-a-staging-copy) are below. Only the chosen options below were built. The others were weighed on paper.
 
 | question | chosen | not chosen, and why |
 | --- | --- | --- |

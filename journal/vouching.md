@@ -10,7 +10,7 @@ A checkpoint used to count unless some reader disputed it. Attacks from outside,
 - **Any no was believed.** One dispute of 129 bytes made every device that had loaded the checkpoint drop its rows and replay.
 
 Now another user must say yes before anyone loads, and no entry makes a reader drop rows.
-[catching-up.md](../docs/guide/catching-up.md#vouches) has the rules. The options below were weighed by argument, not measured.
+[The rules](#the-rules-of-vouches) are at the end. The options below were weighed by argument, not measured.
 
 ## The choices
 
