@@ -47,7 +47,7 @@ the device's link is behind, it waits until the device is current, and holds up 
 The device's own earlier write fails such a guard too, so 150 offline writes that each delete a circle's row take 31 s at a round trip of 200 ms. To send them together, a guard would have to pass over its author's
 writes, and the device would have to show that the write holds whether or not those apply. That needs a change to the protocol, and was not built.
 Tags are made with an epoch's key, so after a removal from its circle a guard fails until the device has read the first write of the new epoch. That took 33 s once.
-[The guide](../docs/guide/writes.md#writes-that-need-not-wait) lists the cases. A guard can [now advance](writes-behind-a-backlog.md) past some of these.
+[The last section](#when-a-write-need-not-wait) lists the cases. A guard can [now advance](writes-behind-a-backlog.md) past some of these.
 
 ## When a write needs a guard
 
@@ -55,7 +55,7 @@ A spanning write is all or nothing. If the store's part loses,
 everybody sees that, and the circle's part loses with it. But outsiders could never learn that a circle's part
 lost, so your device makes sure that it cannot:
 
-1. It sends the write at once if it [need not wait](../docs/guide/writes.md#writes-that-need-not-wait), and otherwise when it is up to date. If the write
+1. It sends the write at once if it [need not wait](#when-a-write-need-not-wait), and otherwise when it is up to date. If the write
    no longer holds, it goes out **withdrawn**: lost for everyone, with its content in each audience's conflicts.
 2. A circle's part goes straight out if no other write could beat it. That is so when it builds on no undecided
    write, inserts only under keys that `uuid7()` made in the same transaction, claims no other unique value,
