@@ -17,7 +17,7 @@ A device must not restart by itself. It cannot tell a restore from a relay that 
 **What remains.** [A backup that is older than the retention](review-7-invite-older-than-the-retention.md),
 and [what an open restart lets a dishonest member do](review-8-abusing-an-open-restart.md).
 
-**Tests.** `attacks/restarts.rs`, `false_restarts.rs` and `restart_gaps.rs`, the guide `docs/operating/restoring.md`, and the simulation's `restoring` story. [The trial with a real cluster](../../docs/internals/reliability.md#the-latest-check) was run too.
+**Tests.** `attacks/restarts.rs`, `false_restarts.rs` and `restart_gaps.rs`, the guide `docs/operating/restoring.md`, and the simulation's `restoring` story. [The trial with a real cluster](../checks-of-formats-5-and-6.md#the-latest-check) was run too.
 
 **Cost.** Devices keep signed entries for the retention. After a restore an admin must act, and devices that had read further load the store again.
 
