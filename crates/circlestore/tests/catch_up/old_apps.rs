@@ -167,17 +167,34 @@ fn an_old_app_on_a_device_that_has_migrated_already_is_refused_by_name() {
 }
 
 #[test]
-fn a_conversion_that_states_no_higher_number_is_refused() {
+fn a_conversion_that_states_no_higher_number_takes_the_next_and_misleads_no_app() {
+    let (agency, ben) = agency_and_app();
+    migrate(&agency, "UPDATE trip SET miles = miles * 1609");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [8.into()]);
+    sync_outdated(&ben);
+    run(&ben, "UPDATE trip SET miles = miles + 1", &[]);
+    sync_outdated(&ben);
+    sync(&agency.ada);
+    assert_eq!(values(&agency.ada, "SELECT miles FROM trip"), [3218.into()]);
+
+    for ddl in [
+        "UPDATE trip SET miles = miles * 100; PRAGMA user_version = 8",
+        "CREATE INDEX by_miles ON trip (miles)",
+        "BEGIN; ALTER TABLE trip RENAME miles TO length; COMMIT",
+    ] {
+        agency.ada.migrate(ddl).unwrap();
+    }
+    sync(&agency.ada);
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [10.into()]);
+}
+
+#[test]
+fn the_number_of_the_first_schema_rises_too() {
     let agency = Agency::with_pragma("PRAGMA user_version = 3;");
-    let create = "CREATE TABLE trip (id TEXT PRIMARY KEY, length INTEGER)";
-    migrate(&agency, create);
-    let convert = |number| {
-        let ddl = format!("{number}; UPDATE trip SET length = length * 1609");
-        agency.ada.migrate(&ddl).map(drop).map_err(|it| it.name())
-    };
-    assert_eq!(convert(""), Err("UnsupportedSchema"));
-    assert_eq!(convert("PRAGMA user_version = 4"), Ok(()));
-    assert_eq!(convert("PRAGMA user_version = 4"), Err("UnsupportedSchema"));
+    migrate(&agency, "CREATE TABLE trip (id TEXT PRIMARY KEY, van TEXT)");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [3.into()]);
+    migrate(&agency, "ALTER TABLE trip DROP COLUMN van");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [4.into()]);
 }
 
 #[test]
