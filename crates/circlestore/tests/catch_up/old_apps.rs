@@ -198,6 +198,64 @@ fn the_number_of_the_first_schema_rises_too() {
 }
 
 #[test]
+fn the_feed_archives_and_exports_give_an_old_app_no_converted_value() {
+    let (agency, ben) = agency_and_app();
+    let read = ben.feed("payroll", Default::default()).unwrap().batches;
+    ben.ack_feed("payroll", read.last().unwrap().cursor)
+        .unwrap();
+    migrate(
+        &agency,
+        "PRAGMA user_version = 8; UPDATE trip SET miles = miles * 1609",
+    );
+    sync_outdated(&ben);
+    let file = agency.path_of("export.db");
+    let always = circlestore::TimeRange::between(None, None).unwrap();
+    let failures = [
+        ben.feed("payroll", Default::default()).err(),
+        ben.feed("new", Default::default()).err(),
+        (ben.start_archive_query("SELECT miles FROM trip", &[], None, always)).err(),
+        ben.export(&file).err(),
+    ];
+    assert_eq!(
+        failures.map(|it| it.map(|it| it.name())),
+        [Some("UpdateNeeded"); 4]
+    );
+    assert!(!file.exists());
+
+    drop(ben);
+    let waiting = open(&agency, 8)
+        .feed("payroll", Default::default())
+        .unwrap();
+    assert!(format!("{:?}", waiting.batches).contains("1609"));
+}
+
+#[test]
+fn a_transaction_that_is_killed_between_its_two_commits_is_kept_whole_whatever_is_queued_next() {
+    let (agency, ben) = agency_and_app();
+    ben.declare_local("CREATE TABLE local__sent (trip)")
+        .unwrap();
+    migrate(&agency, TO_METRES);
+    sync_outdated(&ben);
+    drop(ben);
+    let folder = agency.path_of("Ben");
+    let in_use = folder.join(format!("circlestore.db.{}", agency.databases("Ben")[1]));
+    let before = std::fs::read(&in_use).unwrap();
+    let both = "INSERT INTO trip (id, miles) VALUES ('killed', 2); INSERT INTO local__sent VALUES ('killed')";
+    run(&open(&agency, 7), both, &[]);
+    std::fs::write(&in_use, before).unwrap();
+
+    let other = Device::open(&folder, options(false)).unwrap();
+    other.link(circlestore::Invitation::WEEK).unwrap();
+    drop(other);
+    let ben = open(&agency, 7);
+    sync_outdated(&ben);
+    sync(&agency.ada);
+    assert_eq!(values(&ben, "SELECT * FROM local__sent"), ["killed".into()]);
+    let sent = "SELECT metres FROM trip WHERE id = 'killed'";
+    assert_eq!(values(&agency.ada, sent), [3218.into()]);
+}
+
+#[test]
 fn damage_to_the_old_copy_costs_only_that_copy() {
     let (agency, ben) = agency_and_app();
     migrate(&agency, TO_METRES);
