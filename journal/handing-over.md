@@ -37,7 +37,18 @@ so the acceptance carries the chain of endorsements back to those. For the same 
 ## What has been written since
 
 The manager's device has no record of what the nurse had read. Versions exist only in tables that ask for them. So each draft keeps an 8-byte hash of each value that it replaces, up to 8,192, and a change goes in only where the value is the same.
-The promise is about values: another person's change from A to B and back to A goes unnoticed. The author's own later queued writes are listed in the parcel, so they count even then.
+The author's own later queued writes are listed in the parcel. Values alone miss another person's change from A to B and back to A.
+
+| option | why not, or why |
+| --- | --- |
+| A version for every value, as shared state | It is the only exact one. Every write, digest and checkpoint of every store would pay for it. |
+| Ask the journal of changed rows | Any other column's change would count. So would one that she had seen, since a batch has only its last position. |
+| Read the log when accepting | It needs a network, and reads all of the store's writes since she went offline. |
+| Take an unknown history for a change | A manager with a new phone could accept no clock-in. |
+| **That journal also says which device last replaced each value, and at which position** | Chosen. It takes 12 bytes for each value that is not NULL and is replaced, and keeps only the last. Its cost in time has not been measured. |
+
+Her own earlier writes do not count, whether they were sent or accepted. The manager's undecided edits do. A change and its reversal still go unnoticed if the manager's device has not folded them:
+a checkpoint has covered them, they are older than the retention, or they reach the log after she has accepted.
 
 Three faults were found by the attacker, and each has a test:
 

@@ -21,6 +21,7 @@ The kept file is the **old copy**. A write there has its draft, and the rows tha
 ## Two commits
 
 SQLite cannot commit two WAL files at once. With the outbox first, a crash would leave a write that is sent and that the app never sees. So the old copy commits first, under the other's write lock, and the next use of the device forwards what is left.
+That comes before any other item gets an id. At first a later item could overtake it, and the write was then rejected while its local half stayed.
 An old app's commit therefore syncs the disk twice. Local tables are forwarded too, so the old copy can be deleted at any time, as at a revocation or a change of key.
 
 In a page file, databases share two write locks by the parity of their numbers. After one more load the old copy would have had the lock of the database in use, so it has its own.
@@ -32,8 +33,12 @@ The outcomes of its writes, the directory, and purges. Each is a comparison with
 ## Decisions
 
 - **A handle that names no schema gets the newest, and leaves the old copy alone** until it writes. Otherwise a scheduled `sync`, or an operator's `status`, would strand the app.
-- **A numbered store refuses a migration that does more than add and has no higher number.** Raising the number for it would let a forgotten line stop every app until the next release.
-  A driver's DDL states no number, so an ORM's migrations of such a store go through a file.
+- **A migration that does more than add always raises a store's number,** by one unless it states a higher one. The author's device appends the pragma, so earlier histories keep their meaning.
+  The first design refused such a migration. That stopped an ORM's, which state no number and had worked in format 8. A forgotten line now makes apps `UpdateNeeded` until their next release, while their writes are still saved.
+- **The feed, queries of archives and exports fail as `UpdateNeeded`** for an old app. They read the newest schema, and at first gave it metres for miles.
+  Conflicts and deletions still do. Failing there would hide the app's failed work, and a NULL `content` breaks the SDKs' types.
+- **Drops and deletes do not reach the old copy.** The app still reads the dropped column, so erasing it gives a wrong NULL or stops the app. Giving the copy up after the retention would stop it too.
+  Deletes could be followed from their records, by table and key, where no migration has changed those. That has not been built.
 - **An app that is newer than the store is not refused.** An admin waits for updated apps before she migrates, so that is an ordinary state.
 - **With no old copy, an old app's SQL fails** as `UpdateNeeded`. That is so after a new install from a checkpoint, since no relay keeps the earlier rows.
 - **A purge runs in place in the old copy,** so a large one holds up an old app.

@@ -27,6 +27,14 @@ It is written as the write lock is let go, and not at the sync, because a commit
 The mark keeps the count from before the log's first durable commit too. A database that is older than that is a backup which someone has put back, and it opens.
 Two cases remain. If the mark is deleted with the log, the folder equals a backup of the database's file. And if the process was killed amid the writes that move the log, the count's page may have been moved while others have not.
 
+Three ways to close them were weighed, and none was built. Each could call a sound folder damaged, to catch a person who deletes its files.
+
+| option | why not |
+| --- | --- |
+| Write the counts into the 20 unused bytes of the database's header, in place | Every commit would dirty the first page outside the log, where a torn write costs the whole file. Staging copies and old copies would inherit counts that are not theirs. |
+| Keep them in an extended attribute of the database's file | Copies and some file systems lack those, so the mark would have to stay beside it. |
+| Mark a checkpoint as under way until it is synced | Another SQLite that finishes it, and deletes the log, leaves the same mark. |
+
 **Older folders.** Only a new file can reserve the bytes. `VACUUM` renumbers the rows of tables with no index, which had ruled it out, but `VACUUM INTO` does not. The synced rows are checked against their digests first, or the new checksums would vouch for old damage.
 
 A folder that cannot be converted yet goes on as in format 8, and each opening tries again. Three other ways were considered.

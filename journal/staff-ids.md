@@ -32,8 +32,19 @@ A reference holds from the first invite's position on, and for ever, so an invit
 
 ## A changed name
 
-The check exists because a reused staff number would give the new hire's circles to the old one's phone. A name now passes if only its surname differs, unless the id has been out of the file or its user is suspended.
-The first rule compared only the first word, or the first after a comma. An independent attack got eight pairs of strangers past it, such as "Ann Smith, RN" and "Bob Jones, RN". Now all other words must stay, and one of them must be no title, credential or initial.
-Two people with one given name, or with one surname that is written first in ordinary letters, of whom the second takes the first's number between two runs, are taken for one. The run says whom it has taken her for.
+The check exists because a reused staff number would give the new hire's circles to the old one's phone. Format 8 asked for `--force` at any new name, which also turned off the checks on the file.
+
+| option | result |
+| --- | --- |
+| Compare only the first word, or the first after a comma | An independent attack got eight pairs of strangers past it, such as "Ann Smith, RN" and "Bob Jones, RN". |
+| Let only the last word change, and skip titles and initials | "Wang Wei" and "Wang Fang" passed, and so does any "Ann" who takes another's number. |
+| Accept it if her other circles stay the same | A successor takes over the leaver's teams together with her number. |
+| Accept it if the file's other columns agree | A branch, a work phone or a grade pass on with the job, and nothing says which column would not. |
+| **Guess nothing. She keeps what she has, and gains nothing until the file or the operator says that she is the same person** | Chosen. |
+
+A wedding and a reused number can give the very same two files, so no rule on four columns can serve both. The proof is a column `former_name` or one run with `--same-person ID`, and neither turns a check off.
+The device remembers the new name. Another admin's device needs the proof once too, and until then errs on the side of adding nobody.
+
+The price is that a file with no such column holds up a renamed person's next circle until someone reads the warning.
 
 **Not done.** The store goes on showing her first name. Changing it needs a roster change of its own.
