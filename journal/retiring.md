@@ -21,10 +21,33 @@ A conflict could have been dismissed.
 
 **Archives are read under today's schema.** They are converted as the records of an undo are, so a dropped column is not shown and a backfilled one is not given its default. The first version showed each under the schema of its day.
 
+## An archive is as durable as a saved write
+
+**Problem.** A relay with no mirror goes back to a backup. A saved write then survives on any reader's device, but an archive survived only on the two devices that had made and checked it.
+The store resumed from a device that had read the retiring, and the rows were gone although the backup and every phone had had them (known-47). The designs were weighed by reasoning, and only the last was built.
+
+| design | why not, or why |
+| --- | --- |
+| Retire only with a mirror or a cluster. | It refuses ordinary work on an embedded relay, and a device has only the relay's word for it. |
+| Retire an archive only once it is older than the retention. | `retire` would do nothing for a week, and one edit or migration would put 2,000 rows off for another. |
+| Every reader downloads each new archive, and pins it for the retention. | A phone can have read the retiring and not yet the file. It would then be a source that lacks the rows. |
+| Every reader keeps the rows that it removes. | That costs no download, but a device that loads a checkpoint removes no rows. Nor could it make the same file again, so the offer's reference would have to change. |
+| At a restart, take the rows from the backup. | It is a new mechanism in resuming, and misses rows that were written after the backup. |
+| **The file goes into the log too, and stays in the audience's state for the retention.** | No device can have the retiring without the file, whether from the log or from a checkpoint. It uses the records that deletes leave for an undo, and is forgotten as they are. |
+
+The device that has checked an archive logs each sealed chunk, and the retiring loses unless all are there. A device that hears of a restore turns its copies into files, and so does one that gets them with a source's rows.
+What a device does for any file then takes over: it asks the relay, and uploads what that lacks. A query of a recent archive uses the copy, and needs no network.
+
+Every reader now receives and keeps those bytes, so the file is compressed with Zstandard. It is the same with a mirror, which a restore can be behind too.
+
+**What no design avoids.** After the retention an archive is only on the relay, in its mirror and in its backups. Phones must stay level while rows keep coming, so at some age their bytes are on no phone.
+If the one disk is then lost, and no backup is as new as that, no survivor has the rows that came after the backup. A design can only choose the age, and the retention is the one at which devices drop their copies of their own writes and files.
+Having phones keep copies until a backup is taken would let them grow for ever under a relay that is never backed up.
+
 ## What the simulation found
 
 Two rounds on one device could each drop the file's copy in order to read it back. The first then retired the rows while the device lacked the file's index, and could not give the file to a relay that was restored from a backup.
-A retiring is now queued only in a transaction that finds the whole file.
+A copy is now queued only in a transaction that finds the whole file.
 
 ## Figures
 
@@ -46,5 +69,4 @@ It ran on the release build of the command line, with a retention of 3 s, on a m
 
 - A circle that nobody opens holds the store's reference history back, on every phone, for retired rows as for deleted ones.
 - A closed circle makes no archives, so its rows stay.
-- If a relay is restored from a backup that is older than an archive, and the devices that made and checked it are both gone, its rows are lost although that backup had them.
 - A restore is one write, so an archive of over 2 MiB can be queried and not restored.

@@ -1,16 +1,18 @@
 //! Retiring: a delete whose rows go to an archive, in place of the records for an undo.
 //!
-//! An **archive** is a file with some of one audience's rows. It takes two writes, which readers judge without a clock or the file:
+//! An **archive** is a file with some of one audience's rows. It takes three steps, which readers judge without a clock or the file:
 //!
 //! 1. An [offer](ArchiveStep::Offer) names the file, and has a hash of its rows. It changes no row.
-//! 2. A device fetches the file from a relay, and compares it with its own rows. Then it [retires](ArchiveStep::Retire) them.
-//!    That loses unless what it removes has the offer's hash. Wherever trimming would need a vouch, it must be another user's.
+//! 2. A device fetches the file from a relay, and compares it with its own rows. It gives every reader a [copy](ArchiveStep::Copy).
+//! 3. It [retires](ArchiveStep::Retire) the rows. That loses unless the copy is whole, and what it removes has the offer's hash.
+//!    Wherever trimming would need a vouch, it must be another user's.
 //!
 //! | where | what |
 //! | --- | --- |
 //! | `schema/keep.rs` | which rows are due |
 //! | `fold/archiving.rs` | the verdicts |
 //! | `state/deletions/archives.rs` | the list of archives, and circles' rows that have yet to get into one |
+//! | `state/deletions/archive_copies.rs` | the copies |
 //! | `capture/archives/` | choosing rows, and writing and reading the files |
 
 use circlestore_protocol::{Position, WriteId};
@@ -48,6 +50,16 @@ pub enum ArchiveStep {
         migrations: u32,
         /// All that the archive holds. Readers convert it.
         rows: Vec<ArchivedRow>,
+    },
+    /// It gives every reader one chunk of an offer's file, to keep for the retention.
+    Copy {
+        /// The offer.
+        archive: WriteId,
+        /// The chunk's, from 1 on. The file's index follows from the others.
+        number: u32,
+        /// As a relay has it.
+        #[serde(with = "serde_bytes")]
+        sealed: Vec<u8>,
     },
 }
 
@@ -129,7 +141,7 @@ impl ArchiveStep {
     pub fn file(&self) -> Option<&str> {
         match self {
             Self::Offer(Offer { file, .. }) | Self::Retire { file, .. } => Some(file),
-            Self::Withdraw(_) | Self::Restore { .. } => None,
+            Self::Withdraw(_) | Self::Restore { .. } | Self::Copy { .. } => None,
         }
     }
 
@@ -141,6 +153,7 @@ impl ArchiveStep {
             Self::Retire { archive, rows, .. } => {
                 format!(r#"{{"step":"retire","id":"{archive}","rows":{rows}}}"#)
             }
+            Self::Copy { archive, .. } => format!(r#"{{"step":"copy","id":"{archive}"}}"#),
             Self::Restore { archive, .. } => format!(r#"{{"step":"restore","id":"{archive}"}}"#),
         }
     }

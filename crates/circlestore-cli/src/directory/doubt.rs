@@ -27,7 +27,7 @@ fn lacks_much(plan: &Plan) -> Option<String> {
         ..
     } = plan.summary;
     let renamed = (plan.remarks.iter())
-        .filter(|(_, it)| matches!(it, Remark::KnownAs(_)))
+        .filter(|(_, it)| matches!(it, Remark::KnownAs(_) | Remark::HasNewSurname(_)))
         .count();
     let shares = [
         ("lacks", dropped, dropped + kept, "people"),

@@ -43,6 +43,7 @@ mod resuming;
 mod resuming_devices;
 mod resuming_whole;
 mod retiring;
+mod retiring_and_backups;
 mod rust_guides;
 mod searches;
 mod sharing;

@@ -101,7 +101,24 @@ impl<'a> Fold<'a> {
                 if (file, rows) != (&archive.offer.file, &archive.offer.rows) {
                     return Err(malformed("differs from its offer"));
                 }
+                // An undecided write leaves no copy, so only the log can tell.
+                if self.position != LATEST && self.tables.copy_of(&archive)?.is_none() {
+                    return Err(
+                        Loss::ChangedSinceRead.because("readers have no copy of the archive")
+                    );
+                }
                 rights().vouches && (archive.author() != write.author || rights().is_alone)
+            }
+            ArchiveStep::Copy {
+                archive,
+                number,
+                sealed,
+            } => {
+                let file = self.archive_in_state(audience, *archive, false)?.file()?;
+                if file.open_chunk(*number, sealed).is_none() {
+                    return Err(malformed("has what is no chunk of its file"));
+                }
+                rights().vouches
             }
             ArchiveStep::Restore { archive, .. } => {
                 self.archive_in_state(audience, *archive, true)?;
@@ -353,6 +370,15 @@ impl Confirmed<'_> {
                 fold.note_conflicts(audience, origin.position);
                 fold.make_way()?;
                 self.filing(audience).file_offer(origin, unix_ms, offer)
+            }
+            Some(ArchiveStep::Copy {
+                archive,
+                number,
+                sealed,
+            }) => {
+                fold.note_conflicts(audience, origin.position);
+                fold.make_way()?;
+                (self.filing(audience)).file_copy((origin, unix_ms), *archive, (*number, sealed))
             }
             Some(ArchiveStep::Withdraw(id)) => self
                 .filing(audience)

@@ -93,9 +93,9 @@ CREATE VIEW IF NOT EXISTS circlestore_deletions AS
   WHERE change IN ('delete', 'update', 'missed', 'parent', 'too long', 'retired') AND NOT is_undoing;
 -- The files to which rows have been retired. See deletions/archives.rs.
 CREATE INDEX IF NOT EXISTS circlestore__store_deletions_for_archives
-  ON circlestore__store_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+  ON circlestore__store_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired' OR change = 'copy';
 CREATE INDEX IF NOT EXISTS circlestore__circle_deletions_for_archives
-  ON circlestore__circle_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired';
+  ON circlestore__circle_deletions (change, audience, write) WHERE change = 'offer' OR change = 'archive' OR change = 'retired' OR change = 'copy';
 CREATE VIEW IF NOT EXISTS circlestore_archives AS
   SELECT write AS id, audience, iif(change = 'offer', 'offered', 'retired') AS state, entry ->> 'rows' AS rows,
     datetime(entry ->> 'from', 'unixepoch') AS oldest, datetime(entry ->> 'to', 'unixepoch') AS newest,

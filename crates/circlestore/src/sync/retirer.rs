@@ -5,7 +5,11 @@ use std::collections::BTreeSet;
 use circlestore_protocol::WriteId;
 
 use super::replica::Replica;
-use crate::{Event, JobStep, Result, Retiring, api::archives::Scope};
+use crate::{
+    Event, JobStep, Result, Retiring,
+    api::archives::Scope,
+    storage::{Durability, file_store::archive_copies},
+};
 
 /// A keeper looks for due rows in about one part in so many of its time, within these pauses.
 const LOOKS_TAKE_ONE_IN: u64 = 100;
@@ -27,6 +31,8 @@ pub(in crate::sync) struct Retirer {
     seen: BTreeSet<WriteId>,
     recheck_at: u64,
     recheck_pause_ms: u64,
+    /// The last poll has left files to check, and a sync must not end before the next has seen to that.
+    has_rescued_copies: bool,
 }
 
 struct Round {
@@ -38,7 +44,7 @@ struct Round {
 
 impl Retirer {
     pub fn is_busy(&self) -> bool {
-        self.round.is_some()
+        self.round.is_some() || self.has_rescued_copies
     }
 
     /// The app has called for a sync, which ends the pause before an offer is checked again.
@@ -61,7 +67,10 @@ impl Retirer {
     }
 
     fn step(&mut self, replica: &mut Replica, stays_connected: bool, now_ms: u64) -> Result<()> {
-        if self.round.is_none() {
+        if std::mem::take(&mut self.has_rescued_copies) {
+            replica.session.wake_by(now_ms + 1);
+            return Ok(());
+        } else if self.round.is_none() {
             let Some(scope) = self.scope_due(replica, stays_connected, now_ms)? else {
                 return Ok(());
             };
@@ -95,6 +104,20 @@ impl Retirer {
         Ok(())
     }
 
+    /// Has a relay that has gone back to a backup asked about the archives that came with a source's rows.
+    fn rescue_copies(&mut self, replica: &mut Replica, now_ms: u64) -> Result<()> {
+        let (device, rosters) = (&replica.device, &replica.sync_state.rosters);
+        let awaiting = (device.lock()).read(|it| archive_copies::awaiting_rescue(it, rosters))?;
+        for audience in awaiting {
+            device.change_files(Durability::Recomputable, |it| {
+                archive_copies::rescue_after_resume(it, rosters, audience)
+            })?;
+            self.has_rescued_copies = true;
+            replica.session.wake_by(now_ms);
+        }
+        Ok(())
+    }
+
     fn end_round(&mut self, now_ms: u64) {
         if let Some(Round {
             scope: Scope::Routine { keeps: true },
@@ -123,6 +146,10 @@ impl Retirer {
             .schema()
             .is_some_and(|it| it.may_have_archives())
         {
+            return Ok(None);
+        }
+        self.rescue_copies(replica, now_ms)?;
+        if self.has_rescued_copies {
             return Ok(None);
         }
         let keeps = replica.rules.keeper;

@@ -1,4 +1,4 @@
-//! An archive's file, which is a SQLite database.
+//! An archive's file, which is a SQLite database in one Zstandard frame.
 //!
 //! It has each table under the names of its day, with two more columns. Another user has written it, so nothing in it counts
 //! until its rows have the hash that the log has.
@@ -39,7 +39,7 @@ pub struct ArchiveContent {
 }
 
 impl ArchiveContent {
-    /// No archive's file is larger.
+    /// No archive's file is larger, compressed or not.
     pub const MOST_BYTES: u64 = 128 << 20;
 
     pub(super) fn new(audience: Audience, migrations: u32) -> Self {
@@ -129,14 +129,19 @@ impl ArchiveContent {
             }
         }
         file.execute_batch("COMMIT")?;
-        Ok(file.serialize(MAIN_DB)?.to_vec())
+        let bytes =
+            zstd::bulk::compress(&file.serialize(MAIN_DB)?, zstd::DEFAULT_COMPRESSION_LEVEL);
+        bytes.or(Err(Error::Damaged("archive that cannot be compressed")))
     }
 
     fn decode(&mut self, schema: &Schema, tables: &[TableId], bytes: &[u8]) -> Result<Option<()>> {
+        let Some(bytes) = decompress(bytes) else {
+            return Ok(None);
+        };
         let (mut file, as_of) = (Connection::open_in_memory()?, self.as_of(schema));
         file.set_db_config(DbConfig::SQLITE_DBCONFIG_TRUSTED_SCHEMA, false)?;
         file.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_VIEW, false)?;
-        file.deserialize_read_exact(MAIN_DB, bytes, bytes.len(), true)?;
+        file.deserialize_read_exact(MAIN_DB, &bytes[..], bytes.len(), true)?;
         let mut rounds = 16 + bytes.len() * STEPS_FOR_A_BYTE / 1024;
         let is_spent = move || {
             rounds = rounds.saturating_sub(1);
@@ -205,6 +210,12 @@ impl ArchiveContent {
         }
         Ok(Some(()))
     }
+}
+
+fn decompress(frame: &[u8]) -> Option<Vec<u8>> {
+    let size = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
+    (size <= ArchiveContent::MOST_BYTES)
+        .then(|| zstd::bulk::decompress(frame, size as usize).ok())?
 }
 
 fn is_a_nulled_reference(schema: &Schema, row: &ArchivedRow) -> bool {

@@ -74,6 +74,23 @@ impl<'a> Archives<'a> {
         Ok(all)
     }
 
+    /// The audiences that have a copy of any archive's file.
+    pub fn audiences_with_copies(self) -> Result<Vec<Audience>> {
+        self.tables.audiences_with(Kind::Copy)
+    }
+
+    /// The archives and offers whose files were copied into the log by a position, and are not forgotten yet.
+    pub fn copied(self, audience: Audience, through: Position) -> Result<Vec<Archive>> {
+        let ids = self.tables.copied_through(audience, through)?.into_iter();
+        ids.filter_map(|id| self.get(audience, id).transpose())
+            .collect()
+    }
+
+    /// The sealed chunks of such a file from the first on, if all of them are here.
+    pub fn copy_of(self, archive: &Archive) -> Result<Option<Vec<Vec<u8>>>> {
+        self.tables.copy_of(archive)
+    }
+
     /// An archive or an offer.
     pub fn get(self, audience: Audience, id: WriteId) -> Result<Option<Archive>> {
         self.tables.archive(audience, id)
@@ -146,6 +163,16 @@ impl<'a> Archives<'a> {
             offer.audience(),
             self.part(offer.audience(), ArchiveStep::Withdraw(offer.id())),
         )
+    }
+
+    /// The write that gives every reader one sealed chunk of an offer's file.
+    pub fn draft_copy(self, offer: &Archive, number: u32, sealed: Vec<u8>) -> Draft {
+        let step = ArchiveStep::Copy {
+            archive: offer.id(),
+            number,
+            sealed,
+        };
+        draft_of(offer.audience(), self.part(offer.audience(), step))
     }
 
     /// The write that retires an offer's rows. `None` unless the rows in view are just those that its file has.

@@ -59,10 +59,12 @@ pub(crate) enum Kind {
     Offer,
     /// An archive. It has no content once it has been withdrawn or restored.
     Archive,
+    /// One sealed chunk of an archive's [file](super::archive_copies).
+    Copy,
 }
 
 impl Kind {
-    const NAMES: [(Self, &str); 17] = [
+    const NAMES: [(Self, &str); 18] = [
         (Self::Delete, "delete"),
         (Self::Update, "update"),
         (Self::Missed, "missed"),
@@ -80,6 +82,7 @@ impl Kind {
         (Self::Retired, "retired"),
         (Self::Offer, "offer"),
         (Self::Archive, "archive"),
+        (Self::Copy, "copy"),
     ];
 
     pub(crate) fn name(self) -> &'static str {
@@ -247,7 +250,12 @@ impl Record {
         match &self.content {
             _ if matches!(
                 self.kind,
-                Kind::Vacated | Kind::Basis | Kind::Identities | Kind::Offer | Kind::Archive
+                Kind::Vacated
+                    | Kind::Basis
+                    | Kind::Identities
+                    | Kind::Offer
+                    | Kind::Archive
+                    | Kind::Copy
             ) =>
             {
                 None

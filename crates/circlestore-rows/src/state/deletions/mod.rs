@@ -10,6 +10,7 @@
 //! | --- | --- |
 //! | `content` | what a record holds, and the change that reverses it |
 //! | `archives` | the list of archives, and the retired rows that are in none yet |
+//! | `archive_copies` | the files of new archives |
 //! | `missed` | deletes of rows that were already set aside |
 //! | `identities` | the rows that conflicts mean |
 //! | `rekeyed` | which rows a part gives other keys |
@@ -21,6 +22,7 @@
 //! | `legacy` | deletes from before format 7, whose records are no state, and the keys that rows left in format 8 |
 //! | `spelled_out` | what keeps those from being undone twice |
 
+mod archive_copies;
 pub(crate) mod archives;
 pub(crate) mod basis;
 pub(crate) mod carrying;
@@ -313,7 +315,7 @@ impl<'a> Tables<'a> {
         position: Position,
         ordinals: &Range<u32>,
     ) -> Records<'a> {
-        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten', 'vacated', 'basis', 'identities')";
+        let free = "is_state AND NOT is_undoing AND change NOT IN ('spent', 'expired', 'forgotten', 'vacated', 'basis', 'identities', 'copy')";
         Records {
             select: self.records_where(audience, free).select,
             ..self.records(audience, position, ordinals)

@@ -2,12 +2,17 @@
 
 use circlestore_rows::{Archive, ArchiveContent};
 
-use crate::{Device, FileFetch, Result};
+use crate::{
+    Device, FileFetch, Result,
+    storage::{Durability, file_store::archive_copies},
+};
 
 /// An archive whose file has been asked for.
 pub(super) struct Fetching {
     pub archive: Archive,
     file: FileFetch,
+    /// How many bytes were missing at the last poll, and at how many polls in a row.
+    missing: (u32, u32),
 }
 
 impl Fetching {
@@ -16,15 +21,38 @@ impl Fetching {
         if file.size() > ArchiveContent::MOST_BYTES {
             return Err(circlestore_rows::Error::BadArchive(archive.id()).into());
         }
+        // An offer is to be checked, so its file must come from a relay.
+        if archive.retired.is_some() {
+            match device.change_files(Durability::Recomputable, |it| {
+                archive_copies::unpack(it, &archive)
+            }) {
+                Err(error) if error.name() != "DiskFull" => return Err(error),
+                _ => {}
+            }
+        }
         Ok(Self {
             file: device.fetch_file(&file, ..)?,
             archive,
+            missing: (0, 0),
         })
+    }
+
+    /// Whether several polls in a row have brought nothing.
+    pub fn is_idle(&self) -> bool {
+        self.missing.1 > 3
     }
 
     /// Its rows, once all of the file is here.
     pub fn poll(&mut self, device: &Device) -> Result<Option<ArchiveContent>> {
-        if self.file.missing_bytes()? > 0 {
+        // No archive has 4 GiB.
+        let missing = self.file.missing_bytes()? as u32;
+        if missing > 0 {
+            let earlier = if self.missing.0 == missing {
+                self.missing.1
+            } else {
+                0
+            };
+            self.missing = (missing, earlier + 1);
             return Ok(None);
         }
         let mut bytes = Vec::new();

@@ -4,7 +4,9 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use circlestore_protocol::{Audience, AudienceKey, Position, Rosters, UserId, WriteId};
+use circlestore_protocol::{
+    Audience, AudienceKey, Position, Rosters, UserId, WriteId, file::chunks_of,
+};
 use circlestore_rows::{Archive, ArchiveContent, ArchiveRights, Batch, Draft, DueRows};
 
 use super::{ArchiveJob, ArchiveProgress, JobStep, fetching::Fetching};
@@ -82,7 +84,8 @@ struct AudienceWork {
 enum Queued {
     Offer(WriteId, crate::FileReference),
     Retiring(WriteId, Archive),
-    Withdrawal(WriteId),
+    /// A withdrawal, or a chunk of a copy. Nothing follows from its loss.
+    Other(WriteId),
 }
 
 impl Device {
@@ -411,6 +414,11 @@ impl Retiring {
     fn check(&mut self, mut fetching: Fetching, rights: ArchiveRights) -> Result<JobStep<()>> {
         let offer = fetching.archive.clone();
         match fetching.poll(&self.device) {
+            // Each sync checks other users' offers in a round of its own, which takes a relay's refusal before this one sees it.
+            Ok(None)
+                if self.scope == Scope::Everything
+                    && offer.author() != self.user
+                    && fetching.is_idle() => {}
             Ok(None) => {
                 self.work.1.checks.push_front(fetching);
                 return Ok(JobStep::Waits);
@@ -450,32 +458,45 @@ impl Retiring {
         if offer.author() == self.user && !rights.is_alone {
             return Ok(());
         }
-        match self.queue(draft, Some(&offer))? {
-            Some(id) => self.work.1.queued.push(Queued::Retiring(id, offer)),
-            None => self.withdraw(&offer)?,
+        if self.queue_copy(&offer)?
+            && let Some(id) = self.queue(|_| Ok(draft))?
+        {
+            self.work.1.queued.push(Queued::Retiring(id, offer));
+            return Ok(());
         }
-        Ok(())
+        self.withdraw(&offer)
+    }
+
+    /// Queues the writes that give every reader the offer's file. Returns false if it cannot.
+    fn queue_copy(&mut self, offer: &Archive) -> Result<bool> {
+        let file = offer.file()?;
+        for number in chunks_of(&(0..file.size())) {
+            let draft = |database: &Database| {
+                // Another round may have dropped the file that this one had read.
+                let sealed = reading_back::held_chunk(database, file.id(), number)?;
+                let sealed = sealed.ok_or(circlestore_rows::Error::BadArchive(offer.id()))?;
+                Ok(database.rows().archives().draft_copy(offer, number, sealed))
+            };
+            match self.queue(draft)? {
+                Some(id) => self.work.1.queued.push(Queued::Other(id)),
+                None => return Ok(false),
+            }
+        }
+        Ok(true)
     }
 
     fn withdraw(&mut self, offer: &Archive) -> Result<()> {
         tracing::debug!(id = %offer.id(), "an offer of an archive is withdrawn");
-        let draft =
-            (self.device.lock()).read(|it| Ok(it.rows().archives().draft_withdrawal(offer)))?;
-        let id = self.queue(draft, None)?;
-        self.work.1.queued.extend(id.map(Queued::Withdrawal));
+        let id = self.queue(|it| Ok(it.rows().archives().draft_withdrawal(offer)))?;
+        self.work.1.queued.extend(id.map(Queued::Other));
         self.work.1.needs_another_pass = true;
         Ok(())
     }
 
-    /// `None` if it does not hold here, or if the device lacks some of the file of the archive that it `retires`.
-    fn queue(&self, draft: Draft, retires: Option<&Archive>) -> Result<Option<WriteId>> {
+    /// `None` if it does not hold here.
+    fn queue(&self, draft: impl FnOnce(&Database) -> Result<Draft>) -> Result<Option<WriteId>> {
         let queue = |database: &mut Database, id| {
-            // Another round may have dropped a chunk that this one had read, and a restored relay would need it.
-            if let Some(offer) = retires
-                && !reading_back::is_held(database, offer.file()?.id())?
-            {
-                return Err(circlestore_rows::Error::BadArchive(offer.id()).into());
-            }
+            let draft = draft(database)?;
             transaction::queue_draft(database, self.device.id(), id, draft).map(|()| id)
         };
         match self.device.enqueue(queue) {
@@ -488,7 +509,7 @@ impl Retiring {
 
     fn read_verdicts(&mut self) -> Result<JobStep<()>> {
         let id_of = |it: &Queued| match it {
-            Queued::Offer(id, _) | Queued::Retiring(id, _) | Queued::Withdrawal(id) => *id,
+            Queued::Offer(id, _) | Queued::Retiring(id, _) | Queued::Other(id) => *id,
         };
         let queued = &self.work.1.queued;
         if (self.device.lock()).read(|database| {
@@ -511,7 +532,7 @@ impl Retiring {
             match queued {
                 Queued::Offer(_, file) => drop(self.device.discard_file(&file)?),
                 Queued::Retiring(_, offer) => self.withdraw(&offer)?,
-                Queued::Withdrawal(_) => {}
+                Queued::Other(_) => {}
             }
         }
         Ok(JobStep::Worked)

@@ -12,6 +12,7 @@
 //!
 //! The app and the syncer may be in different processes, so the app leaves its requests in these tables too.
 
+pub(crate) mod archive_copies;
 pub(crate) mod cache;
 pub(crate) mod checks;
 pub(crate) mod drafts;

@@ -18,9 +18,16 @@ pub(crate) fn is_on_its_way(database: &Database, file: FileId) -> Result<bool> {
     find(database, file)?.map_or(Ok(false), |slot| is(database, slot, &condition))
 }
 
-/// Whether the device could give all of the file to a relay that has lost it.
-pub(crate) fn is_held(database: &Database, file: FileId) -> Result<bool> {
-    find(database, file)?.map_or(Ok(false), |slot| is(database, slot, &is_whole()))
+/// One sealed chunk of the file, if the device has all of them.
+pub(crate) fn held_chunk(
+    database: &Database,
+    file: FileId,
+    number: u32,
+) -> Result<Option<Vec<u8>>> {
+    match find(database, file)? {
+        Some(slot) if is(database, slot, &is_whole())? => super::chunk(database, slot, number),
+        _ => Ok(None),
+    }
 }
 
 /// Deletes the device's copy, and keeps its duties: once fetched again, the copy stays as long as this one would have.

@@ -10,6 +10,7 @@ use crate::{
 
 /// The relay may have lost any file. Until one is checked it is not saved, and its copy here counts as the last.
 pub(crate) fn doubt_all(database: &Database) -> Result<()> {
+    super::archive_copies::rescue_all(database)?;
     if news(database)?.is_none() {
         return Ok(());
     }
