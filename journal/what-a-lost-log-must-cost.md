@@ -46,6 +46,32 @@ A person who knows of the removal can make it again, but her knowledge is a seco
 
 [Its page](bugs/halves-5-rejected-before-the-restart.md) has the two histories, and a test stages both. It also assumes P45: where nothing shows a restore, a write gets a verdict.
 
+### A write can be in one of its audiences and missing from a circle (K8, watch-2, known-42)
+
+This needs two more premises. The first is a promise, and the second only says what it is to have no mirror.
+
+5. **What survives is kept.** A saved write that a surviving device has comes back (P81).
+6. **No device is a mirror.** A device is not sent the writes that touch none of its audiences, sealed or not. One that is sent them all holds a second copy of the log.
+
+After the backup, Cleo writes a care plan of any size in a circle, and no other audience. Then one write of hers adds a visit to the store, and adds a note that references the plan.
+Ada, who is outside the circle, reads the store's part. Ben is in the circle, and is away. The log is lost, and Cleo never returns.
+
+- **No design can show the write whole.** The note needs the plan, or its reference breaks. The plan was in no write that Ada reads, and by 6 she has nothing of it. So two histories with different plans leave the same survivors.
+- **No design can drop the store's part.** Take a second history, in which Ben had read both writes, and lost his connection before he could say so. By 2 the store reopens before he returns, from the same bytes in both.
+  In the second, survivors have all of a saved write, so by 5 it must come back. If its part in the store was left out at the reopening, another nurse can meanwhile take a key that it had inserted, since by 2 no key waits for Ben. By 3 her write stands, and Cleo's cannot come back.
+
+So in the first history the store has its part, and the circle never gets its own. The product keeps what survives, and completes the write if its author returns. Her outbox says `pending` until then.
+
+An earlier argument lacked the plan and the second history, and an independent check rejected it for these designs.
+
+| design | why it does not end the case |
+| --- | --- |
+| Every reader of a write keeps its other sealed parts, and returns them. | Ada would have the note, but not the plan. To have all that any such part may need, she must keep every circle's whole log for as long as a backup may be old. That is a mirror on each phone. |
+| Take the store's part out when nothing has built on it. | Ada cannot tell the two histories apart. She would have to take out every write with a hidden part since the backup, unless a member of each circle has reported. That is most visits of the day, in place of a few notes. |
+| Hide the half from the circle's members. | They would then disagree with outsiders about the store's rows (P28). |
+
+The first of these would mend the simplest histories, in which the circle's part needs nothing else that is lost. It needs readers to send other people's entries again, which was version 6, [with 29 known issues](resume.md).
+
 ## One of two costs is unavoidable
 
 Here the product's symptom could be removed, but only by taking on the other cost.
@@ -62,27 +88,6 @@ The product keeps them. A full checkpoint does not say which of its rows are new
 
 **A relay on loopback takes a wrong place for a new mirror (known-28).** An empty folder with an empty place is both a first start and a lost disk with a mistyped place. A relay must start in both, or ask for the operator's word in both.
 A relay for real users asks, by `create-mirror`. One on loopback starts, because the released manual says so. It now [never calls another store unknown](operators-warnings.md#a-mirror-that-was-founded-unasked), so the mistake costs time, and no data of the true mirror's.
-
-### A write can be in one of its audiences and missing from another (K8, watch-2)
-
-Today a device keeps nothing of a circle that it is not in. Cleo makes one write, of a patient in the store and a note in a circle. Ben then writes a visit that references that patient.
-Ada, who is outside the circle, reads both and is told that both applied. Then the log is lost, and neither Cleo nor Ben returns.
-
-- In one history the note says one thing, and in the other it says something else. The survivors hold the same in both, apart from a salted hash. So no design can show the note.
-- By 2 the store reopens. If it has the patient, a member of the circle sees half of Cleo's write.
-- If it lacks the patient, it must lack the visit too, or break a reference. That drops a saved write of which a survivor has every byte, and which touched no circle. Every later write that built on either goes with it.
-
-So every such design either shows half a write or drops whole ones. The product keeps what survives: the half is completed when its author returns, and her outbox says `pending` until then.
-
-Three ways round it were considered.
-
-| design | why not |
-| --- | --- |
-| Take the half out when nothing has built on it. | Only a member of the circle can tell that it is a half, and by 2 the store may reopen before any has connected. Writes that are final by 3 can then build on it. So the case remains, beside a new way to drop a saved row. |
-| Hide the half from the circle's members. | They would then disagree with outsiders about the store's rows. |
-| Every reader keeps each write's sealed parts for the retention, and returns them. | It would end the case while any reader survives. Each member would download and keep other circles' parts, padded so as to show nothing. It also needs readers to send other people's entries again, which was version 6, [with 29 known issues](resume.md). |
-
-An independent check found that this is no proof: the third design ends the case, and the first ends its simplest form. Each is a new mechanism in resuming, so the bug stays open.
 
 ## Avoidable, and not done
 
