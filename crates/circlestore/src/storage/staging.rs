@@ -12,7 +12,7 @@
 //! The third step is the only one that counts. After a crash before it, the old database is still
 //! whole and still in use, so nothing that cannot be fetched again ever depends on the copy.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::OnceLock};
 
 use circlestore_protocol::{Audience, Hash, Position, codec::digest};
 use rusqlite::Connection;
@@ -312,11 +312,17 @@ fn edit_staging_record(
 
 /// The tables that this crate creates.
 pub(super) fn own_tables() -> Result<Vec<String>> {
+    // Every checksum of a staging copy asks, and creating the tables takes milliseconds.
+    static NAMES: OnceLock<Vec<String>> = OnceLock::new();
+    if let Some(names) = NAMES.get() {
+        return Ok(names.clone());
+    }
     let empty = Connection::open_in_memory()?;
     empty.execute_batch(include_str!("tables.sql"))?;
     let mut select = empty.prepare("SELECT name FROM sqlite_schema WHERE type = 'table'")?;
     let names = select.query_map([], |row| row.get(0))?;
-    Ok(names.collect::<Result<_, _>>()?)
+    let names = names.collect::<Result<_, _>>()?;
+    Ok(NAMES.get_or_init(|| names).clone())
 }
 
 /// The library's tables whose changes the switch carries over: all but those that only a load changes.
