@@ -393,8 +393,6 @@ mod tests {
 
     #[test]
     fn a_write_that_is_handed_over_applies_once_and_is_never_stranded() {
-        let broken =
-            (1000..1040).filter_map(|seed| Some((seed, play(seed, &Diary::new(false)).err()?)));
-        assert_eq!(Vec::from_iter(broken), []);
+        crate::side_by_side::each_seed_holds(1000..1040, play);
     }
 }

@@ -290,8 +290,6 @@ mod tests {
 
     #[test]
     fn no_circle_loses_its_last_key_unasked() {
-        let broken =
-            (1000..1030).filter_map(|seed| Some((seed, play(seed, &Diary::new(false)).err()?)));
-        assert_eq!(Vec::from_iter(broken), []);
+        crate::side_by_side::each_seed_holds(1000..1030, play);
     }
 }

@@ -36,6 +36,7 @@
 //! ```
 
 mod actions;
+mod allocator;
 mod auditing;
 mod catalog;
 mod check;
@@ -62,6 +63,8 @@ mod restoring;
 mod retiring;
 mod rival_admins;
 mod sharing_files;
+#[cfg(test)]
+mod side_by_side;
 mod stage;
 mod story;
 mod suspending;

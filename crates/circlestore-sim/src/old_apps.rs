@@ -334,10 +334,11 @@ fn integer(value: &Value) -> i64 {
 
 #[test]
 fn an_old_app_keeps_its_unit_and_loses_no_write() {
-    for seed in std::env::var("OLD_APP_SEEDS").map_or(0..12, |it| 0..it.parse().unwrap()) {
+    let seeds = std::env::var("OLD_APP_SEEDS").map_or(0..12, |it| 0..it.parse().unwrap());
+    crate::side_by_side::side_by_side(seeds, |seed| {
         let diary = Diary::new(true);
         if let Err(violation) = play(seed, &diary) {
             panic!("{}\nseed {seed}: {violation}", diary.trace().join("\n"));
         }
-    }
+    });
 }

@@ -142,8 +142,6 @@ mod tests {
 
     #[test]
     fn a_thief_with_one_admins_phone_can_be_answered() {
-        let broken =
-            (1000..1016).filter_map(|seed| Some((seed, play(seed, &Diary::new(false)).err()?)));
-        assert_eq!(Vec::from_iter(broken), []);
+        crate::side_by_side::each_seed_holds(1000..1016, play);
     }
 }

@@ -442,14 +442,6 @@ mod tests {
     fn files_reach_their_readers_and_nobody_else_whatever_the_seed() {
         let range = std::env::var("FILES_SEEDS").unwrap_or("0..24".into());
         let ends = Vec::from_iter(range.split("..").map(|it| it.parse::<u64>().unwrap()));
-        let mut failures = String::new();
-        for seed in ends[0]..ends[1] {
-            let diary = Diary::new(ends[1] - ends[0] == 1);
-            if let Err(violation) = play(seed, &diary) {
-                println!("{}", diary.trace().join("\n"));
-                failures += &format!("{seed}: {}\n", diary.with_names(&violation.to_string()));
-            }
-        }
-        assert!(failures.is_empty(), "{failures}");
+        crate::side_by_side::each_seed_holds(ends[0]..ends[1], play);
     }
 }

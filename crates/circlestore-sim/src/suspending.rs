@@ -265,8 +265,6 @@ mod tests {
 
     #[test]
     fn one_admin_takes_no_circle_under_default_settings() {
-        let broken =
-            (1000..1030).filter_map(|seed| Some((seed, play(seed, &Diary::new(false)).err()?)));
-        assert_eq!(Vec::from_iter(broken), []);
+        crate::side_by_side::each_seed_holds(1000..1030, play);
     }
 }

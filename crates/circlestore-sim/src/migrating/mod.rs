@@ -476,17 +476,6 @@ mod tests {
             let (first, end) = it.split_once("..").expect("MIGRATING_SEEDS is FIRST..END");
             first.parse().unwrap()..end.parse().unwrap()
         });
-        let is_one = seeds.end - seeds.start == 1;
-        let failed = seeds.filter_map(|seed| {
-            let diary = Diary::new(is_one);
-            let violation = play(seed, &diary).err()?;
-            diary.trace().iter().for_each(|line| println!("{line}"));
-            Some(format!(
-                "{seed}: {}",
-                diary.with_names(&violation.to_string())
-            ))
-        });
-        let failed = failed.collect::<Vec<_>>().join("\n");
-        assert!(failed.is_empty(), "{failed}");
+        crate::side_by_side::each_seed_holds(seeds, play);
     }
 }

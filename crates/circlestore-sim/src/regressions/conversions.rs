@@ -5,7 +5,10 @@ use std::{path::Path, process::Command, sync::Arc};
 use circlestore::{Device, SystemEntropy};
 use fastrand::Rng;
 
-use crate::world::disk::{Disk, DiskFailure, Image};
+use crate::{
+    side_by_side::side_by_side,
+    world::disk::{Disk, DiskFailure, Image},
+};
 
 fn open(disk: &Disk) -> circlestore::Result<Device> {
     Device::open_in(disk.storage(), Arc::new(SystemEntropy))
@@ -71,7 +74,7 @@ fn cut_short_the_conversions_of(version: u32) {
             .success()
     );
     let key = std::fs::read(scratch.path().join("cleo.own-key")).unwrap();
-    for name in ["ada", "ben", "cleo"] {
+    side_by_side(["ada", "ben", "cleo"], |name| {
         let old =
             |seed| Image::of_folder(&scratch.path().join(name), key[..].try_into().ok(), seed);
         let disk = Disk::holding(old(0));
@@ -82,7 +85,8 @@ fn cut_short_the_conversions_of(version: u32) {
         let layouts = [layout(old(0)), layout(synced)];
         assert_eq!((layouts[0].0, layouts[1].0), (version, 9));
 
-        for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
+        let failures = [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full];
+        side_by_side(failures, |failure| {
             for step in 0.. {
                 let disk = Disk::holding(old(step.into()));
                 disk.set_fuse(Some((failure, step)));
@@ -102,6 +106,6 @@ fn cut_short_the_conversions_of(version: u32) {
                 let device = open(&Disk::holding(image)).unwrap();
                 assert_eq!(view(&device), expected, "{name}, {failure:?} at {step}");
             }
-        }
-    }
+        });
+    });
 }

@@ -17,6 +17,7 @@ use crate::{
         forgeries::delivery,
         membership::{join_with, link_from},
     },
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -159,34 +160,34 @@ fn so_does_one_in_a_page_file() {
     fail_at_each_point_of_a_load(Some([7; 32]), 0..80);
 }
 
-fn fail_at_each_point_of_a_load(key: Option<[u8; 32]>, points: impl Iterator<Item = u32> + Clone) {
-    for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
-        for operations in points.clone() {
-            stage_with_checkpoints(2, NEVER, |world, circle| {
-                world.rekey(NURSE, key)?;
-                (0..4).try_for_each(|_| world.fill(Store))?;
-                world.take_offline(NURSE);
-                world.phones[NURSE].rules.in_place_rows = 0;
-                world.insert(NURSE, &[Store, circle.into()])?;
-                for _ in 0..4 {
-                    world.insert(FOUNDER, &[Store, circle.into()])?;
-                    world.fill(Store)?;
-                }
-                world.phones[NURSE].offline_until = 0;
-                world.until(|world| world.phones[NURSE].disk.has_staging_copy())?;
-                world.insert(NURSE, &[circle.into()])?;
-                world.phones[NURSE]
-                    .disk
-                    .set_fuse(Some((failure, operations)));
-                // A kill just after the switch's commit leaves no time to tell the app.
-                let numbers = |world: &World| world.phones[NURSE].disk.numbers().unwrap();
-                let original = numbers(world)[0];
-                world.until(|world| world.later_loads() > 0 || numbers(world)[0] > original)?;
-                world.look_at(NURSE)?;
-                world.crash(NURSE, DiskFailure::PowerLoss)
-            });
-        }
-    }
+fn fail_at_each_point_of_a_load(key: Option<[u8; 32]>, points: impl Iterator<Item = u32>) {
+    let failures = [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full];
+    let cases = points.flat_map(|point| failures.map(|failure| (point, failure)));
+    side_by_side(cases, |(operations, failure)| {
+        stage_with_checkpoints(2, NEVER, |world, circle| {
+            world.rekey(NURSE, key)?;
+            (0..4).try_for_each(|_| world.fill(Store))?;
+            world.take_offline(NURSE);
+            world.phones[NURSE].rules.in_place_rows = 0;
+            world.insert(NURSE, &[Store, circle.into()])?;
+            for _ in 0..4 {
+                world.insert(FOUNDER, &[Store, circle.into()])?;
+                world.fill(Store)?;
+            }
+            world.phones[NURSE].offline_until = 0;
+            world.until(|world| world.phones[NURSE].disk.has_staging_copy())?;
+            world.insert(NURSE, &[circle.into()])?;
+            world.phones[NURSE]
+                .disk
+                .set_fuse(Some((failure, operations)));
+            // A kill just after the switch's commit leaves no time to tell the app.
+            let numbers = |world: &World| world.phones[NURSE].disk.numbers().unwrap();
+            let original = numbers(world)[0];
+            world.until(|world| world.later_loads() > 0 || numbers(world)[0] > original)?;
+            world.look_at(NURSE)?;
+            world.crash(NURSE, DiskFailure::PowerLoss)
+        });
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ use super::{
 };
 use crate::{
     marker,
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -182,7 +183,8 @@ fn so_does_one_in_a_page_file() {
 }
 
 fn fail_at_each_point(key: Option<[u8; 32]>, points: impl Iterator<Item = u32>) {
-    for (operations, failure) in points.zip(FAILURES.into_iter().cycle()) {
+    let cases = points.zip(FAILURES.into_iter().cycle());
+    side_by_side(cases, |(operations, failure)| {
         for is_a_join in [true, false] {
             stage_with_checkpoints(2, NEVER, |world, held| {
                 world.rekey(NURSE, key)?;
@@ -199,5 +201,5 @@ fn fail_at_each_point(key: Option<[u8; 32]>, points: impl Iterator<Item = u32>) 
                 world.settle()
             });
         }
-    }
+    });
 }

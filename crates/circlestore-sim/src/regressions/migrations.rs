@@ -7,6 +7,7 @@ use super::{
     scene::{FOUNDER, stage},
 };
 use crate::{
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -54,19 +55,19 @@ fn nor_does_one_in_a_page_file() {
     fail_at_each_point(Some([7; 32]), (0..60).step_by(2));
 }
 
-fn fail_at_each_point(key: Option<[u8; 32]>, points: impl Iterator<Item = u32> + Clone) {
-    for failure in [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full] {
-        for operations in points.clone() {
-            stage(2, |world, circle| {
-                world.rekey(NURSE, key)?;
-                world.begin_to_migrate(circle)?;
-                (world.phones[NURSE].disk).set_fuse(Some((failure, operations)));
-                world.until(|world| world.has_migrated())?;
-                world.look_at(NURSE)?;
-                world.crash(NURSE, DiskFailure::PowerLoss)
-            });
-        }
-    }
+fn fail_at_each_point(key: Option<[u8; 32]>, points: impl Iterator<Item = u32>) {
+    let failures = [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full];
+    let cases = points.flat_map(|point| failures.map(|failure| (point, failure)));
+    side_by_side(cases, |(operations, failure)| {
+        stage(2, |world, circle| {
+            world.rekey(NURSE, key)?;
+            world.begin_to_migrate(circle)?;
+            (world.phones[NURSE].disk).set_fuse(Some((failure, operations)));
+            world.until(|world| world.has_migrated())?;
+            world.look_at(NURSE)?;
+            world.crash(NURSE, DiskFailure::PowerLoss)
+        });
+    });
 }
 
 #[test]

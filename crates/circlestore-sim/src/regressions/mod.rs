@@ -32,6 +32,7 @@ use crate::{
         liar,
         membership::{join_with, link, queue},
     },
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -94,7 +95,7 @@ fn a_new_device_lists_the_members_of_circles_older_than_itself() {
 #[test]
 fn a_join_that_lands_from_an_old_connection_is_not_reported_as_a_dead_code() {
     // The old connection delivers at each moment of the next try in turn.
-    for delay in (0..300).step_by(10) {
+    side_by_side((0..300).step_by(10), |delay| {
         stage(1, |world, _| {
             let code = world.code()?;
             join_with(world, &code)?;
@@ -114,7 +115,7 @@ fn a_join_that_lands_from_an_old_connection_is_not_reported_as_a_dead_code() {
             world.hang_up(1);
             world.let_pass(1_000)
         });
-    }
+    });
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::{
     catalog::select,
     check::Made,
     marker,
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -237,7 +238,7 @@ fn a_rejected_write_to_a_lost_circle_leaves_no_trace_once_it_is_dismissed() {
 #[test]
 fn one_failed_sync_does_not_put_off_the_merge_that_ends_a_purge() {
     const ENCRYPTED: usize = 1;
-    for syncs in 0..16 {
+    side_by_side(0..16, |syncs| {
         stage(2, |world, circle| {
             // The pause after a failed merge grows with the database.
             let bulk = "INSERT INTO patient (text) VALUES (hex(zeroblob(200000)))";
@@ -249,7 +250,7 @@ fn one_failed_sync_does_not_put_off_the_merge_that_ends_a_purge() {
             world.change(FOUNDER, |device| device.remove_members(circle, &[user]))?;
             world.let_pass(200)
         });
-    }
+    });
 }
 
 #[test]

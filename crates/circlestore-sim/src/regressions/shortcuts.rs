@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     actions::Misleader,
+    side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
 };
@@ -91,7 +92,8 @@ fn a_circle_with_a_write_in_the_outbox_takes_no_shortcut() {
 #[test]
 fn a_shortcut_in_a_staging_copy_survives_a_failure_of_the_disk() {
     let failures = [DiskFailure::Kill, DiskFailure::PowerLoss, DiskFailure::Full];
-    for (operations, failure) in (0..600).step_by(23).zip(failures.into_iter().cycle()) {
+    let cases = (0..600).step_by(23).zip(failures.into_iter().cycle());
+    side_by_side(cases, |(operations, failure)| {
         stage_with_checkpoints(3, NEVER, |world, circle| {
             world.set_rules(NURSE, |rules| rules.in_place_rows = 0);
             world.leave_behind(circle, |_| Ok(()))?;
@@ -101,5 +103,5 @@ fn a_shortcut_in_a_staging_copy_survives_a_failure_of_the_disk() {
             world.phones[NURSE].disk.set_fuse(fuse);
             world.let_pass(2_000)
         });
-    }
+    });
 }
