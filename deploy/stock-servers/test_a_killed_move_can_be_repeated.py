@@ -44,6 +44,7 @@ def can_be_repeated(servers: Servers) -> bool:
         if run("move", folder, *logs) != 0 and run("stores", "list", "--data", folder) == 0:
             print(f"after step {step}; a third try exits with", run("move", folder, *logs))
             return False
+    assert not servers.has_compiled_a_query(), "PostgreSQL has compiled a query"
     return status == 0
 
 

@@ -15,11 +15,12 @@ use super::share::{LARGEST_POOL, ResizablePool};
 use crate::{ClusterStorage, JoinClusterError, fault::Fault, tls};
 
 /// A frozen relay must not keep a store's row locked. A young table's statistics favour scans that
-/// cost dearly once it has grown, and every query here has an index.
+/// cost dearly once it has grown, and every query here has an index. A plan that still needs such
+/// a scan then looks so costly that PostgreSQL would compile it to machine code at every run.
 /// A commit must be on two disks when it returns, whatever the server's own default is.
 /// They are statements, since a pooler such as PgBouncer refuses them as options of the connection.
 const SETTINGS: &str = "SET idle_in_transaction_session_timeout = '5s'; SET enable_seqscan = off;
-    SET enable_bitmapscan = off; SET client_min_messages = warning; SET synchronous_commit = on";
+    SET enable_bitmapscan = off; SET jit = off; SET client_min_messages = warning; SET synchronous_commit = on";
 /// As in [`SETTINGS`].
 const IDLE_SECONDS: usize = 5;
 const SLOWEST_BYTES_A_SECOND: usize = 100_000;
