@@ -27,7 +27,7 @@ fn lacks_much(plan: &Plan) -> Option<String> {
         ..
     } = plan.summary;
     let renamed = (plan.remarks.iter())
-        .filter(|(_, it)| matches!(it, Remark::KnownAs(_) | Remark::HasNewSurname(_)))
+        .filter(|(_, it)| matches!(it, Remark::KnownAs(_)))
         .count();
     let shares = [
         ("lacks", dropped, dropped + kept, "people"),

@@ -11,6 +11,8 @@ use super::placeholders;
 use crate::{CommandFailure, Result};
 
 const COLUMNS: [&str; 4] = ["id", "name", "circle", "role"];
+/// The headings of the optional column with the name that a person had before, in lower case and with letters only.
+const FORMER_NAME: [&str; 2] = ["formername", "previousname"];
 const DELIMITERS: [u8; 4] = *b",;\t|";
 /// Together they fit in a sealed name.
 const ID_BYTES: usize = 100;
@@ -22,6 +24,8 @@ const LISTED: usize = 10;
 #[derive(Debug, PartialEq)]
 pub struct Content {
     pub listing: Listing,
+    /// By id, where the file has that column and the cell is not empty.
+    pub former_names: BTreeMap<String, String>,
     pub open_row: Option<OpenRow>,
 }
 
@@ -77,6 +81,7 @@ fn parse(text: &str) -> Result<Content, Vec<String>> {
     };
     let width = header.row.iter().filter(|it| !it.is_empty()).count();
     let (mut rows, mut open_row) = (rows.peekable(), None);
+    let mut former_names = BTreeMap::new();
     while let Some(untrimmed) = rows.next() {
         let row = trimmed(&untrimmed);
         if row == header.row || row.iter().all(str::is_empty) {
@@ -100,16 +105,26 @@ fn parse(text: &str) -> Result<Content, Vec<String>> {
             continue;
         }
         match header.cells(&row).and_then(|it| reader.add(line, it)) {
-            Ok(id) if has_no_end => {
-                open_row = (header.open_column(&row, source)).map(|column| OpenRow { id, column })
+            Ok(id) => {
+                let former_name = header.former_name.and_then(|it| row.get(it));
+                if let Some(name) = former_name.filter(|it| !it.is_empty()) {
+                    former_names.insert(id.clone(), name.to_owned());
+                }
+                if has_no_end {
+                    open_row =
+                        (header.open_column(&row, source)).map(|column| OpenRow { id, column })
+                }
             }
-            Ok(_) => {}
             Err(problem) => problems.push(format!("line {line}: {problem}")),
         }
     }
     if problems.is_empty() {
         let listing = reader.listing;
-        Ok(Content { listing, open_row })
+        Ok(Content {
+            listing,
+            former_names,
+            open_row,
+        })
     } else {
         Err(problems)
     }
@@ -141,6 +156,7 @@ struct Header {
     delimiter: char,
     /// Where each of [`COLUMNS`] is.
     places: [usize; 4],
+    former_name: Option<usize>,
 }
 
 impl Header {
@@ -150,10 +166,15 @@ impl Header {
             places.next().filter(|_| places.next().is_none())
         });
         let places = [id?, name?, circle?, role?];
+        let letters = |it: &str| it.to_lowercase().replace([' ', '-', '_'], "");
+        let former_name = row
+            .iter()
+            .position(|it| FORMER_NAME.contains(&letters(it).as_str()));
         Some(Self {
             row,
             delimiter,
             places,
+            former_name,
         })
     }
 

@@ -9,7 +9,7 @@ use std::{path::PathBuf, time::Duration};
 
 use circlestore::{
     Device, ItemState, WriteId,
-    staff::{Options, Plan, Summary},
+    staff::{NameChanges, Options, Plan, Summary},
 };
 use encoding_rs::Encoding;
 
@@ -39,9 +39,12 @@ pub struct Apply {
     /// How long --revoke only suspends a leaver, so that a file which lists her again brings her back; the default is a week
     #[arg(long, value_name = "SECONDS", value_parser = seconds, default_value = "604800")]
     grace: Duration,
-    /// Go ahead although the file looks damaged or another's, take an id with a new given name for the same person, and renew revoked invites
+    /// Go ahead although the file looks damaged or another's, take an id with a new name for the same person, and renew revoked invites
     #[arg(long)]
     force: bool,
+    /// The person with this id has changed her name, and goes on gaining circles; a former_name column says so too
+    #[arg(long, value_name = "ID")]
+    same_person: Vec<String>,
     /// The file's encoding, if it has no byte order mark
     #[arg(long, value_name = "NAME", default_value = "utf-8", value_parser = encoding)]
     encoding: &'static Encoding,
@@ -70,8 +73,12 @@ pub fn run(
         invites_again: arguments.force,
         trusts_new_names: arguments.force,
     };
-    let make_plan = || Ok(device.plan_directory(&content.listing, options)?);
-    let plan: Plan = device.plan_directory(&content.listing, options)?;
+    let changes = NameChanges {
+        former_names: content.former_names.clone(),
+        confirmed: arguments.same_person.iter().cloned().collect(),
+    };
+    let make_plan = || Ok(device.plan_directory_with(&content.listing, options, &changes)?);
+    let plan: Plan = device.plan_directory_with(&content.listing, options, &changes)?;
     if let Some(circle) = plan.unmanaged.first() {
         let problem = format!("it has the circle {circle:?}, which you are in but do not manage");
         return Err(CommandFailure::BadDirectory(arguments.file, problem));

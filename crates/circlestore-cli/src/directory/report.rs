@@ -129,9 +129,8 @@ impl<'a> Report<'a> {
 fn about_person(remark: &Remark) -> String {
     match remark {
         Remark::KnownAs(name) => format!(
-            "has the id of {name}, who gains nothing by it without --force. If they are two people, use a new id"
+            "has the id of {name}, who gains nothing by it yet. If they are one person, pass --same-person with that id, or give her former_name in the file. If they are two, use a new id"
         ),
-        Remark::HasNewSurname(name) => format!("is taken to be {name}, and the store goes on showing that name"),
         Remark::Namesake(user) => format!(
             "is invited, although the user {user} has that name. If they are one person, use that as her id"
         ),

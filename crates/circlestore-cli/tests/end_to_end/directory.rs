@@ -279,3 +279,29 @@ fn an_id_that_has_another_name_gives_its_first_holder_nothing() {
     assert_eq!(agency.ada.rows(PLACES), [""; 0]);
     assert_eq!(agency.apply(reused, &["--force"])["added"], 1);
 }
+
+#[test]
+fn a_new_surname_gains_a_circle_by_a_flag_or_a_former_name_and_not_by_itself() {
+    let agency = Agency::new();
+    let first = agency.apply("1,Ann Smith,north,\n2,Eve Lee,north,\n", &[]);
+    let [ann, eve] = ["1", "2"].map(|id| agency.join(&first, id));
+    let circles = |device: &Device| {
+        device.sync();
+        device.rows("SELECT name FROM circlestore_circles ORDER BY 1")
+    };
+    let next = "1,Ann Jones,north,\n1,Ann Jones,south,\n2,Eve Lee,north,\n";
+    let warnings = agency.apply(next, &[])["warnings"].to_string();
+    assert!(warnings.contains("--same-person"), "{warnings}");
+    agency.apply(next, &["--same-person", "1", "--dry-run"]);
+    agency.apply(next, &[]);
+    assert_eq!(circles(&ann), ["north"]);
+    let reply = agency.apply(next, &["--same-person", "1"]);
+    assert_eq!(reply["warnings"].to_string(), "[]");
+    assert_eq!(circles(&ann), ["north", "south"]);
+
+    let text = "id,name,circle,role,Former name\n1,Ann Jones,north,,\n1,Ann Jones,south,,\n\
+                2,Eve Park,north,,Eve Lee\n2,Eve Park,south,,\n";
+    let file = agency.site.file("staff.csv", text);
+    agency.ada.ok(&["directory", "apply", &file]);
+    assert_eq!(circles(&eve), ["north", "south"]);
+}

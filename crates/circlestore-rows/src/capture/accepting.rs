@@ -1,7 +1,8 @@
 //! Handing a rejected write over, and drafting the write by which a manager accepts or dismisses it.
 //!
-//! An acceptance is a [retry](super::retrying) on another device. That device cannot tell what has been written since, so
-//! each draft keeps its [`Bases`]: a change goes in only where the value is still the one that its author saw.
+//! An acceptance is a [retry](super::retrying) on another device. That device may not know all that has been written since, so
+//! each draft keeps its [`Bases`]: a change goes in only where the value is still the one that its author saw, and is not
+//! known to have been [replaced](crate::state::replaced_values) meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +21,7 @@ use crate::{
     part::brief,
     schema::{ColumnId, LATEST, ReferenceId, Table},
     settlement::{Fact, SignedChanges},
-    state::{edit::RowEdit, tables::Tables},
+    state::{edit::RowEdit, replaced_values::ReplacedValues, tables::Tables},
     value::{Row, pack},
 };
 
@@ -185,8 +186,13 @@ impl Retrier<'_> {
         part.terms.additions.settles = Some(Settlement { id, way }.into());
     }
 
-    /// The write that makes a hand-over's changes, and whether it leaves some of them as conflicts.
-    pub fn draft_acceptance(&self, handed: &HandedWrite) -> Result<(Draft, bool)> {
+    /// The write that makes a hand-over's changes, and whether it leaves some of them as conflicts. `undecided` is what
+    /// this device's own edits in the outbox change.
+    pub fn draft_acceptance(
+        &self,
+        handed: &HandedWrite,
+        undecided: &BTreeSet<Target>,
+    ) -> Result<(Draft, bool)> {
         let (tables, mut overtaken) = (self.0, Vec::new());
         let made_for = MadeFor {
             identities: handed.identities.as_deref(),
@@ -205,7 +211,7 @@ impl Retrier<'_> {
             if handed.terms.is_strict {
                 return Ok(true);
             }
-            overtaken = take_overtaken(tables, handed, edits)?;
+            overtaken = take_overtaken(tables, handed, undecided, edits)?;
             overtaken.extend(take_deletes_of_parents(tables, edits)?);
             // Only a strict delete loses to a child that comes in before it.
             let may_cascade = |it: &RowEdit| {
@@ -245,11 +251,17 @@ fn insisted() -> Error {
 fn take_overtaken(
     tables: Tables<'_>,
     handed: &HandedWrite,
+    undecided: &BTreeSet<Target>,
     edits: &mut Vec<RowEdit>,
 ) -> Result<Vec<(Audience, RowChange)>> {
     let mut overtaken = Vec::new();
-    let holds = |base: ShortHash, Target(target)| {
-        handed.bases.0.contains(&base) && !handed.changed_later.contains(&target)
+    let keys = (handed.pedigree.keys()).ok_or(Error::CannotRetry("it names no device"))?;
+    let seen = (keys.id(), handed.made_at);
+    let replaced = ReplacedValues::unseen_by(tables.connection(), handed.audiences(), seen)?;
+    let holds = |base: ShortHash, target: Target| {
+        handed.bases.0.contains(&base)
+            && !handed.changed_later.contains(&target.0)
+            && !undecided.contains(&target)
     };
     for edit in edits.iter_mut() {
         let table = &tables.catalog().schema()[edit.table];
@@ -257,7 +269,9 @@ fn take_overtaken(
             continue;
         };
         let key = Key::primary(table, &old);
-        if holds(base_of_row(table, &key, &old), Target::row(&key)) {
+        if holds(base_of_row(table, &key, &old), Target::row(&key))
+            && !replaced.has_any(table, &old, table.changeable_columns(LATEST))
+        {
             continue;
         }
         let left_out = match &mut edit.new {
@@ -268,7 +282,9 @@ fn take_overtaken(
             Some(new) => {
                 let mut left_out = old.clone();
                 for id in replaced_columns(table, &old, new) {
-                    if !holds(base(&key, &old, [id]), Target::column(&key, id)) {
+                    if !holds(base(&key, &old, [id]), Target::column(&key, id))
+                        || replaced.has_any(table, &old, [id].into_iter())
+                    {
                         left_out[id] = new[id].clone();
                     }
                 }

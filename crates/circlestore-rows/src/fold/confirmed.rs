@@ -141,6 +141,7 @@ impl Folding<'_> {
             if let Some(part) = part {
                 effect.complete(&confirmed.fold, part)?;
                 confirmed.follow_applied(effect.audience, part, &mut effect.merged)?;
+                confirmed.note_replaced_values(audience, part, &effect.merged.edits);
             }
             confirmed.adopt(effect)?;
             // Its tentative mark has no position.
@@ -243,6 +244,7 @@ impl Confirmed<'_> {
                     self.digests.of(audience).follow_version(&revision);
                 }
                 self.mark_settled(audience, &applied)?;
+                self.note_replaced_values(audience, &applied, &merged.edits);
                 self.resolve(audience, &applied.terms.purpose.resolved())?;
                 self.follow_archive_step(audience, &applied)?;
                 let merged = self.record(audience, merged)?;
@@ -407,6 +409,14 @@ impl Confirmed<'_> {
         }
         self.changes
             .note(connection, catalog, (audience, self.origin.position), edits)
+    }
+
+    /// An accepted hand-over counts as a write of the device that has made it.
+    fn note_replaced_values(&mut self, audience: Audience, part: &OpenedPart, edits: &[RowEdit]) {
+        let handed_by = (part.settlement()).and_then(|it| it.acceptance()?.pedigree.keys());
+        let device = handed_by.map_or(self.fold.writer.device, |it| it.id());
+        let (schema, position) = (self.fold.tables.catalog().schema(), self.origin.position);
+        (self.changes.recent).note_replaced(schema, (audience, position), device, edits);
     }
 
     /// Erases a dropped table's retired key. Returns whether it had one.

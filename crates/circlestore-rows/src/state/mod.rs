@@ -32,6 +32,7 @@ pub(crate) mod parents;
 pub(crate) mod recent_changes;
 pub(crate) mod reference_history;
 pub(crate) mod removed;
+pub(crate) mod replaced_values;
 mod resolved;
 pub(crate) mod restore_marks;
 pub(crate) mod retired_keys;

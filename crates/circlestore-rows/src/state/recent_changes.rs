@@ -6,14 +6,21 @@
 //!
 //! It has every row that the device has seen change within the retention, and at least its latest 128 KiB of hashes.
 //! It cannot answer for a position that is older, or is before a full checkpoint, which does not say which rows are new.
+//!
+//! A batch with a negated position holds [replaced values](super::replaced_values) instead of rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use circlestore_protocol::{Audience, Position};
+use circlestore_protocol::{Audience, DeviceId, Position};
 use rusqlite::{Connection, OptionalExtension};
 
-use super::{deletions::forgetting, sql};
-use crate::{Result, order::SortKey, schema::TableId, value::pack};
+use super::{deletions::forgetting, edit::RowEdit, replaced_values, sql};
+use crate::{
+    Result,
+    order::SortKey,
+    schema::{Schema, TableId},
+    value::pack,
+};
 
 /// So much of the latest is kept whatever its age, and the journal grows by at least so much between compactions.
 const LEAST_BYTES: i64 = 128 << 10;
@@ -30,7 +37,10 @@ pub(crate) fn key_hash(table: TableId, key: &SortKey) -> KeyHash {
 
 /// What the open transaction has yet to write: for each audience, the position of its last change and the hashes.
 #[derive(Default)]
-pub(crate) struct RecentChanges(BTreeMap<Audience, (Position, Vec<u8>)>);
+pub(crate) struct RecentChanges {
+    rows: BTreeMap<Audience, (Position, Vec<u8>)>,
+    values: BTreeMap<Audience, (Position, Vec<u8>)>,
+}
 
 impl RecentChanges {
     pub(crate) fn note(
@@ -38,24 +48,38 @@ impl RecentChanges {
         (audience, position): (Audience, Position),
         keys: impl Iterator<Item = KeyHash>,
     ) {
-        let (last, hashes) = self.0.entry(audience).or_default();
+        let (last, hashes) = self.rows.entry(audience).or_default();
         *last = position;
         hashes.extend(keys.flatten());
     }
 
+    /// Notes the values that a write of this device's has replaced.
+    pub(crate) fn note_replaced(
+        &mut self,
+        schema: &Schema,
+        (audience, position): (Audience, Position),
+        device: DeviceId,
+        edits: &[RowEdit],
+    ) {
+        let (last, entries) = self.values.entry(audience).or_default();
+        *last = position;
+        for edit in edits {
+            replaced_values::append(entries, &schema[edit.table], edit, (device, position));
+        }
+    }
+
     pub(crate) fn forget(&mut self, audience: Audience) {
-        self.0.remove(&audience);
+        self.rows.remove(&audience);
+        self.values.remove(&audience);
     }
 
     pub(crate) fn flush(&mut self, connection: &Connection, unix_ms: u64) -> Result<()> {
-        for (audience, (position, hashes)) in std::mem::take(&mut self.0) {
-            if !hashes.is_empty() {
-                append(
-                    connection,
-                    (audience, position),
-                    Some(&hashes),
-                    unix_ms.cast_signed(),
-                )?;
+        for (batches, sign) in [(&mut self.rows, 1), (&mut self.values, -1)] {
+            for (audience, (position, hashes)) in std::mem::take(batches) {
+                if !hashes.is_empty() {
+                    let place = (audience, sign * sql(position));
+                    append(connection, place, Some(&hashes), unix_ms.cast_signed())?;
+                }
             }
         }
         Ok(())
@@ -69,7 +93,12 @@ pub(crate) fn note_unknown(
     through: Position,
     unix_ms: u64,
 ) -> Result<()> {
-    append(connection, (audience, through), None, unix_ms.cast_signed())
+    append(
+        connection,
+        (audience, sql(through)),
+        None,
+        unix_ms.cast_signed(),
+    )
 }
 
 /// The rows that have changed after a position, unless that is not known.
@@ -86,9 +115,24 @@ pub(crate) fn after(
     Ok(batches.map(|it| it.concat().as_chunks().0.iter().copied().collect()))
 }
 
+/// The entries of the values that have been replaced after a position, oldest first. Some may be from before it.
+pub(super) fn replaced_after(
+    connection: &Connection,
+    audience: Audience,
+    position: Position,
+) -> Result<Vec<u8>> {
+    let mut select = connection.prepare(
+        "SELECT hashes FROM circlestore__recent_changes WHERE audience = ? AND position < ? ORDER BY bytes_so_far",
+    )?;
+    let batches = select.query_map((audience.to_string(), -sql(position)), |row| row.get(0))?;
+    Ok(batches
+        .collect::<rusqlite::Result<Vec<Vec<u8>>>>()?
+        .concat())
+}
+
 fn append(
     connection: &Connection,
-    (audience, position): (Audience, Position),
+    (audience, position): (Audience, i64),
     hashes: Option<&[u8]>,
     now: i64,
 ) -> Result<()> {
@@ -97,7 +141,7 @@ fn append(
     let before: i64 = (connection.prepare_cached(last)?).query_one([], |row| row.get(0))?;
     let after = before + (ROW_BYTES + audience.len() + hashes.map_or(0, <[u8]>::len)) as i64;
     let insert = "INSERT INTO circlestore__recent_changes VALUES (?, ?, ?, ?, ?)";
-    let row = (after, audience, sql(position), hashes, now);
+    let row = (after, audience, position, hashes, now);
     connection.prepare_cached(insert)?.execute(row)?;
 
     let has_passed = |step: i64| before / step != after / step;
@@ -123,26 +167,30 @@ fn append(
     Ok(())
 }
 
-/// Keeps only the last change of each row, so that busy rows do not make the journal grow.
+/// Keeps only the last change of each row and of each value, so that busy rows do not make the journal grow.
 fn compact(connection: &Connection) -> Result<()> {
     let mut earlier = connection.prepare(
-        "SELECT bytes_so_far, audience, hashes FROM circlestore__recent_changes
+        "SELECT bytes_so_far, audience, position < 0, hashes FROM circlestore__recent_changes
          WHERE bytes_so_far < ? AND hashes NOT NULL ORDER BY bytes_so_far DESC LIMIT 1",
     )?;
     let mut delete =
         connection.prepare("DELETE FROM circlestore__recent_changes WHERE bytes_so_far = ?")?;
     let mut update = connection
         .prepare("UPDATE circlestore__recent_changes SET hashes = ? WHERE bytes_so_far = ?")?;
-    let (mut seen, mut place) = (BTreeMap::<String, BTreeSet<KeyHash>>::new(), i64::MAX);
+    let (mut seen, mut place) = (BTreeMap::<_, BTreeSet<KeyHash>>::new(), i64::MAX);
     while let Some(batch) = earlier
         .query_one([place], |row| row.try_into())
         .optional()?
     {
-        let (audience, hashes): (String, Vec<u8>);
-        (place, audience, hashes) = batch;
-        let seen = seen.entry(audience).or_default();
-        let lasts = hashes.as_chunks().0.iter().filter(|it| seen.insert(**it));
-        let lasts = Vec::from_iter(lasts.flatten().copied());
+        let (audience, has_values, hashes): (String, bool, Vec<u8>);
+        (place, audience, has_values, hashes) = batch;
+        let seen = seen.entry((audience, has_values)).or_default();
+        let width = match has_values {
+            true => replaced_values::ENTRY_BYTES,
+            false => size_of::<KeyHash>(),
+        };
+        let is_last = |entry: &&[u8]| entry.first_chunk().is_some_and(|it| seen.insert(*it));
+        let lasts = Vec::from_iter(hashes.rchunks(width).filter(is_last).flatten().copied());
         if lasts.is_empty() {
             delete.execute([place])?;
         } else if lasts.len() < hashes.len() {

@@ -276,6 +276,7 @@ impl Device {
             self.leave_former_id(database)?;
             (database.directory())
                 .require_confirmed(database.progress().user, crate::Audience::Store)?;
+            crate::storage::old_copy::following::catch_up_within(database)?;
             let id = self.next_id(database);
             let before = database.outbox().items().len();
             let result = work(database, id)?;

@@ -3,7 +3,10 @@
 use circlestore_protocol::Position;
 use rusqlite::Connection;
 
-use crate::{Device, Result, storage::suspension};
+use crate::{
+    Device, Result,
+    storage::{old_copy::versions, suspension},
+};
 
 const SYSTEM_TABLES: [&str; 19] = [
     "circlestore_archives",
@@ -37,6 +40,7 @@ impl Device {
         let copy = plain.transaction()?;
         let position = self.lock().read(|database| {
             suspension::require_none(database)?;
+            versions::require_current_app(database)?;
             database.rows().copy_plainly(&SYSTEM_TABLES, &copy)?;
             let (position, undecided) = (database.rows_position()?, database.outbox().items().len());
             copy.execute(

@@ -5,7 +5,7 @@ use circlestore_rows::{Feed, FeedCursor, FeedPage};
 
 use crate::{
     Device, Error, Result,
-    storage::{Database, rebase, suspension},
+    storage::{Database, old_copy::versions, rebase, suspension},
 };
 
 /// How many audiences one read replaces or hides at most. It holds the write lock meanwhile.
@@ -34,6 +34,7 @@ impl Device {
     /// batches, [watch](Self::watch) its row of `circlestore_feeds`.
     ///
     /// A suspended device gives a `hidden` batch for each audience, and after those fails as `Suspended`.
+    /// For an app that is [too old for the schema](Self::set_app_schema) it fails as `UpdateNeeded`, and the batches wait.
     ///
     /// ```no_run
     /// # let device = circlestore::Device::open("ada".as_ref(), Default::default())?;
@@ -60,6 +61,7 @@ impl Device {
             if suspension::is_suspended(database)? {
                 return Ok(None);
             }
+            versions::require_current_app(database)?;
             Ok(match database.rows().feed(name)? {
                 Some(feed) if feed.is_durable() && due(database, &feed, 1)?.is_empty() => {
                     Some(then(database, with_loading(page(&feed)?, &feed)?)?)
@@ -80,6 +82,7 @@ impl Device {
                 let page = Some(page(&feed)?).filter(|it| it.more || !it.batches.is_empty());
                 return then(database, page.ok_or(Error::Suspended)?);
             }
+            versions::require_current_app(database)?;
             // A cursor that is not this consumer's must fail before any long work.
             database
                 .rows_mut()

@@ -1,7 +1,9 @@
 //! Deciding about the writes that others have handed over.
 
+use std::collections::BTreeSet;
+
 use circlestore_protocol::{Audience, DeviceId, UserId, WriteId, handover};
-use circlestore_rows::{Draft, HandedWrite, Loss, LossDetail};
+use circlestore_rows::{Draft, HandedWrite, Loss, LossDetail, Target};
 
 use super::{membership, transaction};
 use crate::{
@@ -9,7 +11,7 @@ use crate::{
     storage::{
         Database, Sql,
         handovers::{self, Prohibitions},
-        parsed,
+        outbox, parsed,
     },
 };
 
@@ -23,7 +25,8 @@ impl Device {
     pub fn accept_handover(&self, id: WriteId) -> Result<WriteId> {
         self.settle_handover(id, |database, _, handed| {
             require_unsent(database, handed)?;
-            let drafted = database.rows().retrier().draft_acceptance(handed);
+            let undecided = undecided_edits(database)?;
+            let drafted = database.rows().retrier().draft_acceptance(handed, &undecided);
             let earlier = || handovers::open_before(database, handed);
             match drafted {
                 Ok((draft, false)) => Ok(draft),
@@ -103,6 +106,18 @@ impl Device {
             transaction::queue_draft(database, self.id(), write, draft).map(|()| write)
         })
     }
+}
+
+/// What the writes in the outbox change. Acceptances are left out, since an author's next write may build on one.
+fn undecided_edits(database: &Database) -> Result<BTreeSet<Target>> {
+    let mut targets = BTreeSet::new();
+    for item in database.outbox().items() {
+        if item.task.is_write() && !item.task.copies_rows() {
+            let draft = outbox::draft_of(database, item)?;
+            targets.extend(database.rows().retrier().targets_of(&draft, item.made_at));
+        }
+    }
+    Ok(targets)
 }
 
 fn require_unsent(database: &Database, handed: &HandedWrite) -> Result<()> {

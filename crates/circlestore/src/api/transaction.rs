@@ -188,10 +188,13 @@ impl Device {
                     earlier.push(queued.ddl.clone());
                 }
             }
+            let ddl = &*crate::storage::old_copy::versions::numbered(database, &earlier, ddl)?;
+            if ddl.len() > limits::WRITE_BYTES {
+                return Err(Error::WriteTooLarge(ddl.len()));
+            }
             let migrated = database
                 .rows_mut()
                 .preview_migration(&earlier, ddl, position)?;
-            crate::storage::old_copy::versions::check_number(database, &earlier, written)?;
             if !destroy {
                 migrated.check_spares_circles(ddl)?;
                 migrated.check_keeps_circles_rows(ddl)?;

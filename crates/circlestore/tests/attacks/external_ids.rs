@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use circlestore::{
     Device, Invitation, SystemEntropy, UserId,
-    staff::{Listing, Role},
+    staff::{Listing, NameChanges, Role},
 };
 use rusqlite::Connection;
 
@@ -53,7 +53,7 @@ fn a_row_that_names_an_invited_person_is_hers_after_a_renewed_invite() {
     assert_eq!(bearers(&ben), [format!("{gus} Gus Lee lapsed")]);
     run(&ben, &schedule("late"));
 
-    let (_, second) = invite(&mut stage, &ada, "Gus Park");
+    let (_, second) = invite(&mut stage, &ada, "Gus Lee");
     assert_eq!(bearers(&ada), [format!("{gus} Gus Lee invited")]);
     let database = Connection::open_in_memory().unwrap();
     let joined = Device::join_in(database, Arc::new(SystemEntropy), &second.code).unwrap();
@@ -102,26 +102,45 @@ fn an_id_has_one_bearer_when_invites_cross_or_it_goes_to_someone_else() {
 }
 
 #[test]
-fn a_new_surname_gains_a_circle_and_a_new_given_name_does_not() {
+fn an_id_under_another_name_gains_a_circle_only_once_she_is_known_to_be_the_same_person() {
     let mut stage = Stage::with_schema(SCHEMA);
     let ada = stage.ada.clone();
-    for (known, id) in [("Eve Lee", "1"), ("Lee, Fay", "2")] {
-        ada.invite_with_id(known, id, Invitation::WEEK).unwrap();
-    }
-    stage.sync(&[&ada]);
-    for (id, name, added) in [
-        ("1", "Eve Park", 1),
-        ("1", "Dan Lee", 0),
-        ("2", "Park, Fay", 1),
-        ("2", "Lee, Dan", 0),
-    ] {
+    invite(&mut stage, &ada, "Eve Lee");
+    let mut added = |name: &str, circle: &str, changes: NameChanges| {
         let listing = Listing {
-            people: [(id.into(), name.into())].into(),
-            circles: [("North".into(), [(id.into(), Role::Member)].into())].into(),
+            people: [("7".into(), name.into())].into(),
+            circles: [(circle.into(), [("7".into(), Role::Member)].into())].into(),
         };
-        let plan = ada.plan_directory(&listing, Default::default()).unwrap();
-        assert_eq!(plan.summary.added, added, "{name}");
-    }
+        let plan = (ada.plan_directory_with(&listing, Default::default(), &changes)).unwrap();
+        ada.queue_directory(&plan, Invitation::WEEK).unwrap();
+        stage.sync(&[&ada]);
+        plan.summary.added
+    };
+    let formerly = |name: &str| NameChanges {
+        former_names: [("7".into(), name.into())].into(),
+        ..NameChanges::default()
+    };
+    let confirmed = NameChanges {
+        confirmed: ["7".into()].into(),
+        ..NameChanges::default()
+    };
+    assert_eq!(added("Eve Park", "North", NameChanges::default()), 0);
+    assert_eq!(added("Eve Park", "North", formerly("Eve Kim")), 0);
+    assert_eq!(added("Eve Park", "North", confirmed), 1);
+    assert_eq!(added("Eve Park", "South", NameChanges::default()), 1);
+    assert_eq!(added("Eve Ross", "East", NameChanges::default()), 0);
+    assert_eq!(added("Eve Ross", "East", formerly("eve park")), 1);
+}
+
+#[test]
+fn a_lapsed_invite_is_not_renewed_for_someone_with_another_surname() {
+    let mut stage = Stage::with_schema(SCHEMA);
+    let ada = stage.ada.clone();
+    let (_, first) = invite(&mut stage, &ada, "Wang Wei");
+    ada.revoke(&[], &[first.code.id()]).unwrap();
+    stage.sync(&[&ada]);
+    let (other, _) = invite(&mut stage, &ada, "Wang Fang");
+    assert_eq!(bearers(&ada), [format!("{other} Wang Fang invited")]);
 }
 
 #[test]

@@ -219,6 +219,64 @@ fn a_change_to_what_has_been_written_since_becomes_a_conflict_and_the_rest_appli
 }
 
 #[test]
+fn a_value_that_has_been_changed_and_changed_back_counts_as_written_since() {
+    for (hers, by_the_manager, is_synced) in [
+        ("UPDATE choice SET value = 'hers'", false, true),
+        ("UPDATE choice SET value = 'hers'", true, true),
+        ("UPDATE choice SET value = 'hers'", true, false),
+        ("DELETE FROM choice", false, true),
+    ] {
+        for first in ["'first'", "NULL"] {
+            let mut team = Team::new();
+            team.write(
+                &team.otto,
+                &format!("INSERT INTO choice VALUES ('c', {first})"),
+            );
+            team.stage.sync(&[&team.otto, &team.ana]);
+            let write = team.hand_over(&format!("{NOTE}; {hers}"));
+            let other = [&team.otto, &team.bea][usize::from(by_the_manager)].clone();
+            for value in ["'other'", first] {
+                team.write(&other, &format!("UPDATE choice SET value = {value}"));
+            }
+            if is_synced {
+                team.stage.sync(&[&other, &team.bea]);
+            }
+            assert_eq!(team.accept(write), "applied");
+            let values = column(&team.otto, "SELECT quote(value) FROM choice");
+            assert_eq!(values, [first.into()], "{hers}");
+            assert_eq!(conflicts(&team.otto).len(), 1);
+            assert_eq!(column(&team.otto, TAKEN), [1.into()]);
+        }
+    }
+}
+
+#[test]
+fn what_she_had_seen_her_own_earlier_writes_and_other_columns_overtake_nothing() {
+    let mut team = Team::new();
+    let set = |state: &str| format!("UPDATE stock SET state = '{state}' WHERE id = 'masks'");
+    team.write(&team.otto, "UPDATE stock SET state = 'seen'");
+    team.stage.sync(&[&team.otto, &team.ana]);
+    team.write(&team.otto, "UPDATE stock SET taken = 5");
+    team.write(
+        &team.otto,
+        "UPDATE stock SET state = 'unseen' WHERE id = 'gloves'",
+    );
+    team.stage.sync(&[&team.otto]);
+    team.write(&team.ana, &set("sent"));
+    let writes = [("a", "on"), ("b", "sent"), ("c", "done")].map(|(id, state)| {
+        let note = format!("INSERT INTO note (circle, id, author) VALUES ($, '{id}', @)");
+        team.write(&team.ana, &format!("{note}; {}", set(state)))
+    });
+    team.remove_ana();
+    for write in writes {
+        assert_eq!(team.accept(write), "applied");
+    }
+    let states = column(&team.otto, "SELECT state FROM stock ORDER BY id");
+    assert_eq!(states, ["unseen".into(), "done".into()]);
+    assert_eq!(conflicts(&team.otto), []);
+}
+
+#[test]
 fn an_acceptance_loses_to_a_write_that_its_manager_had_not_seen_and_is_listed_again() {
     for (hers, unseen, loss) in [
         (

@@ -167,17 +167,92 @@ fn an_old_app_on_a_device_that_has_migrated_already_is_refused_by_name() {
 }
 
 #[test]
-fn a_conversion_that_states_no_higher_number_is_refused() {
+fn a_conversion_that_states_no_higher_number_takes_the_next_and_misleads_no_app() {
+    let (agency, ben) = agency_and_app();
+    migrate(&agency, "UPDATE trip SET miles = miles * 1609");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [8.into()]);
+    sync_outdated(&ben);
+    run(&ben, "UPDATE trip SET miles = miles + 1", &[]);
+    sync_outdated(&ben);
+    sync(&agency.ada);
+    assert_eq!(values(&agency.ada, "SELECT miles FROM trip"), [3218.into()]);
+
+    for ddl in [
+        "UPDATE trip SET miles = miles * 100; PRAGMA user_version = 8",
+        "CREATE INDEX by_miles ON trip (miles)",
+        "BEGIN; ALTER TABLE trip RENAME miles TO length; COMMIT",
+    ] {
+        agency.ada.migrate(ddl).unwrap();
+    }
+    sync(&agency.ada);
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [10.into()]);
+}
+
+#[test]
+fn the_number_of_the_first_schema_rises_too() {
     let agency = Agency::with_pragma("PRAGMA user_version = 3;");
-    let create = "CREATE TABLE trip (id TEXT PRIMARY KEY, length INTEGER)";
-    migrate(&agency, create);
-    let convert = |number| {
-        let ddl = format!("{number}; UPDATE trip SET length = length * 1609");
-        agency.ada.migrate(&ddl).map(drop).map_err(|it| it.name())
-    };
-    assert_eq!(convert(""), Err("UnsupportedSchema"));
-    assert_eq!(convert("PRAGMA user_version = 4"), Ok(()));
-    assert_eq!(convert("PRAGMA user_version = 4"), Err("UnsupportedSchema"));
+    migrate(&agency, "CREATE TABLE trip (id TEXT PRIMARY KEY, van TEXT)");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [3.into()]);
+    migrate(&agency, "ALTER TABLE trip DROP COLUMN van");
+    assert_eq!(values(&agency.ada, "PRAGMA user_version"), [4.into()]);
+}
+
+#[test]
+fn the_feed_archives_and_exports_give_an_old_app_no_converted_value() {
+    let (agency, ben) = agency_and_app();
+    let read = ben.feed("payroll", Default::default()).unwrap().batches;
+    ben.ack_feed("payroll", read.last().unwrap().cursor)
+        .unwrap();
+    migrate(
+        &agency,
+        "PRAGMA user_version = 8; UPDATE trip SET miles = miles * 1609",
+    );
+    sync_outdated(&ben);
+    let file = agency.path_of("export.db");
+    let always = circlestore::TimeRange::between(None, None).unwrap();
+    let failures = [
+        ben.feed("payroll", Default::default()).err(),
+        ben.feed("new", Default::default()).err(),
+        (ben.start_archive_query("SELECT miles FROM trip", &[], None, always)).err(),
+        ben.export(&file).err(),
+    ];
+    assert_eq!(
+        failures.map(|it| it.map(|it| it.name())),
+        [Some("UpdateNeeded"); 4]
+    );
+    assert!(!file.exists());
+
+    drop(ben);
+    let waiting = open(&agency, 8)
+        .feed("payroll", Default::default())
+        .unwrap();
+    assert!(format!("{:?}", waiting.batches).contains("1609"));
+}
+
+#[test]
+fn a_transaction_that_is_killed_between_its_two_commits_is_kept_whole_whatever_is_queued_next() {
+    let (agency, ben) = agency_and_app();
+    ben.declare_local("CREATE TABLE local__sent (trip)")
+        .unwrap();
+    migrate(&agency, TO_METRES);
+    sync_outdated(&ben);
+    drop(ben);
+    let folder = agency.path_of("Ben");
+    let in_use = folder.join(format!("circlestore.db.{}", agency.databases("Ben")[1]));
+    let before = std::fs::read(&in_use).unwrap();
+    let both = "INSERT INTO trip (id, miles) VALUES ('killed', 2); INSERT INTO local__sent VALUES ('killed')";
+    run(&open(&agency, 7), both, &[]);
+    std::fs::write(&in_use, before).unwrap();
+
+    let other = Device::open(&folder, options(false)).unwrap();
+    other.link(circlestore::Invitation::WEEK).unwrap();
+    drop(other);
+    let ben = open(&agency, 7);
+    sync_outdated(&ben);
+    sync(&agency.ada);
+    assert_eq!(values(&ben, "SELECT * FROM local__sent"), ["killed".into()]);
+    let sent = "SELECT metres FROM trip WHERE id = 'killed'";
+    assert_eq!(values(&agency.ada, sent), [3218.into()]);
 }
 
 #[test]

@@ -1,14 +1,11 @@
 //! Which apps a schema suits, by the numbers that its migrations state as `PRAGMA user_version`. No verdict depends on this.
 
+use std::borrow::Cow;
+
 use circlestore_protocol::Position;
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use crate::schema::{
-    SchemaErrors,
-    parse::{head::StatementHead, source::SchemaSource, statement::Statement},
-    problem::Problem,
-    report::ProblemReport,
-};
+use crate::schema::parse::{head::StatementHead, source::SchemaSource, statement::Statement};
 
 /// What a schema's migrations say of its version.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -36,17 +33,17 @@ impl SchemaVersions {
         }
     }
 
-    /// Once a schema has a number, no migration may lower it, and one that does more than add must raise it.
-    pub fn check_next(current: u32, ddl: &str) -> Result<(), SchemaErrors> {
-        let before = Self {
-            current: Some(current),
-            oldest_app: 0,
-        };
-        let (after, mut report) = (before.after(ddl), ProblemReport::default());
-        if after.current < before.current || (1..=current).contains(&after.oldest_app) {
-            report.add(0, Problem::NeedsHigherVersion(current));
+    /// A migration as it must follow the number `current`. Once a schema has one, it never falls, and it rises with each
+    /// migration that does more than add. An ORM's statements state none, so this adds the number where it is missing.
+    pub fn numbered(current: u32, ddl: &str) -> Cow<'_, str> {
+        let source = SchemaSource::new(ddl);
+        let stated = source.statements().into_iter().rev().find_map(stated_by);
+        let converts = !only_adds(&source.definitions(Position::START.next()));
+        let least = current.saturating_add(u32::from(converts));
+        match current > 0 && stated.unwrap_or(current) < least {
+            true => format!("{ddl}\n;PRAGMA user_version = {least};").into(),
+            false => ddl.into(),
         }
-        report.conclude(ddl)
     }
 
     /// Whether this text is `PRAGMA user_version`, and nothing else.
@@ -138,17 +135,17 @@ mod tests {
     }
 
     #[test]
-    fn a_schema_that_has_a_number_needs_a_higher_one_to_do_more_than_add() {
-        for (current, ddl, is_allowed) in [
-            (0, "DROP TABLE trip", true),
-            (8, "DROP TABLE trip", false),
-            (8, "DROP TABLE trip; PRAGMA user_version = 8", false),
-            (8, "DROP TABLE trip; PRAGMA user_version = 9", true),
-            (8, "CREATE INDEX by_van ON trip (van)", true),
-            (8, "PRAGMA user_version = 7", false),
+    fn a_number_never_falls_and_rises_with_a_migration_that_does_more_than_add() {
+        for (current, ddl, next) in [
+            (0, "DROP TABLE trip", 0),
+            (8, "DROP TABLE trip -- unused", 9),
+            (8, "DROP TABLE trip; PRAGMA user_version = 8", 9),
+            (8, "DROP TABLE trip; PRAGMA user_version = 20", 20),
+            (8, "CREATE INDEX by_van ON trip (van)", 8),
+            (8, "PRAGMA user_version = 7", 8),
         ] {
-            let checked = SchemaVersions::check_next(current, ddl);
-            assert_eq!(checked.is_ok(), is_allowed, "{ddl}");
+            let after = SchemaVersions::default().after(&SchemaVersions::numbered(current, ddl));
+            assert_eq!(after.current.unwrap_or(current), next, "{ddl}");
         }
     }
 }

@@ -6,7 +6,7 @@ use circlestore_protocol::{Audience, codec::digest};
 use circlestore_rows::{Archive, Archives, FeedBatch, FeedKind, FeedPage, NamedRow};
 
 use super::{ArchiveJob, ArchiveProgress, JobStep, fetching::Fetching, reading::require_in_view};
-use crate::{Device, Error, FeedQuery, Result};
+use crate::{Device, Error, FeedQuery, Result, storage::old_copy::versions};
 
 /// Some of an audience's retired rows: an archive's, or those of a circle that are in none yet. As a job,
 /// it fetches them.
@@ -112,8 +112,10 @@ impl ArchiveJob for RetiredRows {
             }
             Source::Fetching(fetching) => match fetching.poll(&self.device)? {
                 None => Ok(JobStep::Waits),
-                Some(content) => (self.device.lock())
-                    .read(|it| Ok(JobStep::Done(it.rows().archives().named_rows(content)?))),
+                Some(content) => (self.device.lock()).read(|it| {
+                    versions::require_current_app(it)?;
+                    Ok(JobStep::Done(it.rows().archives().named_rows(content)?))
+                }),
             },
         }
     }

@@ -10,7 +10,7 @@ use super::{
 use crate::{
     AudienceState, Device, Error, Result, Undone,
     api::transaction,
-    storage::{Database, suspension},
+    storage::{Database, old_copy::versions, suspension},
 };
 
 /// A query of retired rows that is under way.
@@ -59,6 +59,8 @@ impl Device {
     ) -> Result<ArchiveReading> {
         self.lock_current()?.read(|database| {
             require_in_view(database, audience.unwrap_or(Audience::Store))?;
+            // Archived rows are converted to the newest schema, and no migration has an inverse.
+            versions::require_current_app(database)?;
             let archives = database.rows().archives();
             // An encrypted folder's rows must not reach the disk in the clear.
             let in_memory = !database
@@ -119,6 +121,7 @@ impl ArchiveJob for ArchiveReading {
         if self.queue.is_empty() {
             // The device may have lost one of them meanwhile.
             (self.device.lock()).read(|database| {
+                versions::require_current_app(database)?;
                 self.audiences
                     .iter()
                     .try_for_each(|it| require_in_view(database, *it))

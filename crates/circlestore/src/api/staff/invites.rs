@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use circlestore_protocol::{Intent, Label, UserId};
 
-use super::names::{is_same_person, label};
+use super::names::{label, name_key};
 use crate::{
     Device, Error, Invitation, Result,
     api::membership::{check_name, require_admin},
@@ -15,7 +15,7 @@ impl Device {
     /// Makes a code for the person who has this id in your own records. Only an admin may.
     ///
     /// `circlestore_people` then has her user id, which rows can reference before she joins. If her earlier invite has
-    /// ended unused, this [renews](Self::renew_invite) it, unless `name` is someone else's. It fails with `BadName` if the
+    /// ended unused, this [renews](Self::renew_invite) it, unless it was for another name. It fails with `BadName` if the
     /// id's bearer has joined, or has an unused invite.
     pub fn invite_with_id(
         &self,
@@ -35,7 +35,9 @@ impl Device {
             }
             match bearer {
                 Some(it) if !it.has_lapsed => taken(it.name),
-                Some(it) if is_same_person(&it.name, name) => Ok(CodeHolder::Renewal(it.user)),
+                Some(it) if name_key(&it.name) == name_key(name) => {
+                    Ok(CodeHolder::Renewal(it.user))
+                }
                 Some(_) | None => Ok(CodeHolder::NewUser { name: label, admin }),
             }
         })?;

@@ -7,6 +7,7 @@ mod circles;
 pub(crate) mod history;
 mod invites;
 mod leavers;
+mod name_changes;
 mod names;
 mod plan;
 mod present;
@@ -19,13 +20,14 @@ use std::{
 pub use circlestore_protocol::Role;
 use circlestore_protocol::{CircleId, Code, Intent, Pass, Right, UserId, WriteId};
 
+pub use self::{
+    name_changes::NameChanges,
+    names::name_key,
+    plan::{CircleRemark, Plan, Remark, Summary},
+};
 use self::{
     names::label,
     plan::{CirclePlan, Person},
-};
-pub use self::{
-    names::name_key,
-    plan::{CircleRemark, Plan, Remark, Summary},
 };
 use super::membership::{self, push_change};
 use crate::{
@@ -56,7 +58,7 @@ pub struct Options {
     pub grace: Duration,
     /// Invite a listed person although someone has revoked her last invite.
     pub invites_again: bool,
-    /// Take an id with another given name for the same person. Otherwise she gains nothing, since it may be someone else's now.
+    /// Take an id with another name for the same person. Otherwise she gains nothing, since it may be someone else's now.
     pub trusts_new_names: bool,
 }
 
@@ -107,11 +109,34 @@ impl Device {
     ///
     /// It fails with `Busy` while a membership change is queued, since the plan would repeat it.
     pub fn plan_directory(&self, listing: &Listing, options: Options) -> Result<Plan> {
+        self.plan_directory_with(listing, options, &NameChanges::default())
+    }
+
+    /// Like [`Self::plan_directory`], where some people are known to have changed their names.
+    pub fn plan_directory_with(
+        &self,
+        listing: &Listing,
+        options: Options,
+        changes: &NameChanges,
+    ) -> Result<Plan> {
+        if let Some(id) = changes
+            .confirmed
+            .iter()
+            .find(|it| !listing.people.contains_key(*it))
+        {
+            return Err(Error::UnknownUser(id.clone()));
+        }
         self.lock_current()?.read(|database| {
             if (database.outbox().items().iter()).any(|it| it.task.is_roster_change()) {
                 return Err(Error::ChangesQueued);
             }
-            let plan = Plan::new(database, (self.store(), self.id()), listing, options)?;
+            let plan = Plan::new(
+                database,
+                (self.store(), self.id()),
+                listing,
+                options,
+                changes,
+            )?;
             if !plan.invites.is_empty() || !plan.store_changes.is_empty() {
                 membership::require_admin(database)?;
             }
@@ -147,6 +172,7 @@ impl Device {
             if !items.is_empty() {
                 database.put(ITEMS, &items)?;
             }
+            plan.names.save(database)?;
             plan.history.save(database).map(|()| items)
         })
     }

@@ -10,7 +10,8 @@ use circlestore_protocol::{
 use super::{
     Listing, Options,
     history::DirectoryHistory,
-    names::{is_same_person, label, name_key},
+    name_changes::{AcceptedNames, NameChanges},
+    names::label,
     present::{self, Enrolled},
 };
 use crate::{
@@ -50,6 +51,7 @@ pub struct Plan {
     pub(super) passes: Vec<(String, UserId, PublicKeys)>,
     /// What the device is to remember once it is queued.
     pub(super) history: DirectoryHistory,
+    pub(super) names: AcceptedNames,
     pub(super) rosters: Rosters,
     /// The outbox's latest item when it was made.
     pub(super) last_seq: i64,
@@ -94,8 +96,6 @@ pub struct Summary {
 pub enum Remark {
     /// The store knows her by this other name, so her id may have gone to someone else.
     KnownAs(String),
-    /// The store goes on knowing her by this name, which has another surname.
-    HasNewSurname(String),
     /// She is invited, although this user, whom no directory has enrolled, has her name.
     Namesake(UserId),
     /// Her id was last in an invite for someone with another name. Rows that name that person by this user id will not be hers.
@@ -193,6 +193,7 @@ impl Plan {
         (store, device): (StoreId, DeviceId),
         listing: &Listing,
         options: Options,
+        changes: &NameChanges,
     ) -> Result<Self> {
         let rosters = database.keys().load_rosters(store)?;
         let keyring = database.keys().load_keyring()?;
@@ -236,12 +237,13 @@ impl Plan {
                 to_adopt: Vec::new(),
                 passes: Vec::new(),
                 history,
+                names: AcceptedNames::load(database)?,
                 rosters: Rosters::new(store),
                 last_seq: database.outbox().last_seq(),
             },
         };
-        planner.match_people(listing, &enrolled)?;
-        planner.note_renewals(database)?;
+        planner.match_people(listing, &enrolled, changes)?;
+        planner.note_renewals(database, changes)?;
         planner.note_namesakes(database, &enrolled)?;
         planner.reinstate_listed();
         planner.match_circles(listing, &known)?;
@@ -286,7 +288,12 @@ impl<'a> Planner<'a> {
         self.plan.remarks.insert((id.to_owned(), remark));
     }
 
-    fn match_people(&mut self, listing: &'a Listing, enrolled: &[Enrolled]) -> Result<()> {
+    fn match_people(
+        &mut self,
+        listing: &'a Listing,
+        enrolled: &[Enrolled],
+        changes: &NameChanges,
+    ) -> Result<()> {
         let by_id = BTreeMap::from_iter(enrolled.iter().map(|it| (&it.id, it)));
         let enrolled_users = BTreeSet::from_iter(enrolled.iter().map(|it| it.user));
         let store = self.rosters.store();
@@ -309,18 +316,15 @@ impl<'a> Planner<'a> {
             if !enrolled_users.contains(&user) {
                 self.adopt(user, name);
             }
-            if let Some(known) = known.filter(|it| name_key(&it.name) != name_key(name)) {
-                // An id is more likely to have been passed on if it has been out of use.
-                let listed = &self.plan.history.listed;
-                let has_stayed =
-                    !self.suspended.contains(&user) && (listed.is_empty() || listed.contains(id));
-                if has_stayed && is_same_person(&known.name, name) {
-                    self.remark(id, Remark::HasNewSurname(known.name.clone()));
-                } else {
-                    self.renamed
-                        .extend((!self.options.trusts_new_names).then_some(user));
-                    self.remark(id, Remark::KnownAs(known.name.clone()));
-                }
+            if let Some(known) = known
+                && !self
+                    .plan
+                    .names
+                    .accept((user, &known.name), (id, name), changes)
+            {
+                self.renamed
+                    .extend((!self.options.trusts_new_names).then_some(user));
+                self.remark(id, Remark::KnownAs(known.name.clone()));
             }
             if !self.is_present(user) {
                 self.remark(id, Remark::Revoked(user));
@@ -361,10 +365,16 @@ impl<'a> Planner<'a> {
         Ok(())
     }
 
-    fn note_renewals(&mut self, database: &Database) -> Result<()> {
+    fn note_renewals(&mut self, database: &Database, changes: &NameChanges) -> Result<()> {
         for (id, name) in &self.plan.invites {
             match people::bearer_of(database.connection(), id)? {
-                Some(it) if self.options.trusts_new_names || is_same_person(&it.name, name) => {
+                Some(it)
+                    if self
+                        .plan
+                        .names
+                        .accept((it.user, &it.name), (id, name), changes)
+                        || self.options.trusts_new_names =>
+                {
                     self.plan.renewals.insert(id.clone(), it.user);
                 }
                 Some(it) => {

@@ -84,7 +84,7 @@ pub(crate) fn catch_up(database: &mut Database) -> Result<()> {
                 true => Durability::Durable,
                 false => Durability::Recomputable,
             };
-            database.write(durability, catch_up_within).map(drop)
+            database.write(durability, catch_up_within)
         }
         Err(error) => Err(error),
     };
@@ -114,8 +114,11 @@ pub(crate) fn catch_up(database: &mut Database) -> Result<()> {
     }
 }
 
-/// The same, under the write lock of the database in use. Returns whether it has forwarded anything.
-pub(super) fn catch_up_within(database: &mut Database) -> Result<bool> {
+/// The same, under the write lock of the database in use.
+///
+/// It comes before any item gets its id. The outbox is in the order of the ids, so a transaction that a crash has left in the
+/// old copy could not follow a later item.
+pub(crate) fn catch_up_within(database: &mut Database) -> Result<()> {
     with_both(database, |database, copy, mut record| {
         let (must_forward, is_behind) = copy.read(|copy| {
             let must_forward = forwarding::is_due(copy, &record)?;
@@ -130,10 +133,11 @@ pub(super) fn catch_up_within(database: &mut Database) -> Result<bool> {
                 forwarding::forward_writes(database, copy, &mut record)?;
                 forwarding::forward_the_rest(database, copy, record)
             })?;
+            database.old_app.has_just_forwarded = true;
         }
-        Ok(must_forward)
+        Ok(())
     })
-    .map(|it| it == Some(true))
+    .map(drop)
 }
 
 /// Wipes out of the old copy what it has purged or has no use for. Others get the database between its steps.
@@ -225,7 +229,6 @@ fn follow(database: &Database, copy: &mut Database, record: &Record) -> Result<(
     if followed.roster_changes == 0 {
         strip(copy, record, &mut followed)?;
     }
-    forwarding::drop_overtaken(database, copy, record)?;
     let device = device_of(database)?;
     for (id, state) in outcomes(database, copy, record)? {
         if state == ItemState::Applied {

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{RECORD, Record};
 use crate::{
-    ItemState, Result,
+    Result,
     storage::{Database, Sql, outbox, rebase, stored_undo},
 };
 
@@ -79,19 +79,6 @@ pub(super) fn forward_writes(
         rebase::put_writes_back(database, device)?;
     }
     Ok(())
-}
-
-/// Takes back the writes that a crash has kept from the outbox, if later items have got there first. The app was never told
-/// that they had committed.
-pub(super) fn drop_overtaken(
-    database: &Database,
-    copy: &mut Database,
-    record: &Record,
-) -> Result<()> {
-    let items = copy.outbox.items().iter();
-    let overtaken = items.filter(|it| it.seq > record.forwarded.seq && !database.is_latest(it.id));
-    (Vec::from_iter(overtaken.map(|it| it.id)).into_iter())
-        .try_for_each(|id| outbox::end_in_old_copy(copy, id, ItemState::Rejected))
 }
 
 /// Part of each of the app's commits in the old copy.

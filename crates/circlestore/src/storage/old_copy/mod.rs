@@ -38,6 +38,8 @@ pub(super) struct OldApp {
     /// The open old copy, with its number.
     copy: Option<(u64, Box<Database>)>,
     write: statements::WriteState,
+    /// Whether the open transaction has taken over an earlier one of the old copy's.
+    has_just_forwarded: bool,
     /// The migration that has last met the very rows that the app was shown.
     pub met_by: Option<Position>,
     /// Whether this database is itself an old copy.

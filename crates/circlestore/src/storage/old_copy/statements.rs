@@ -31,6 +31,7 @@ impl OldApp {
     /// Follows the end of a transaction in the database in use. Returns whether the old copy has committed its half.
     pub fn end_write(database: &mut Database) -> bool {
         let state = std::mem::take(&mut database.old_app.write);
+        database.old_app.has_just_forwarded = false;
         if state == WriteState::Open
             && let Some((_, copy)) = &mut database.old_app.copy
         {
@@ -149,20 +150,19 @@ pub(crate) fn take_changed_tables(database: &mut Database) -> Result<TableSet> {
 ///
 /// Without an old copy, only a change to local definitions `is_harmless`.
 pub(crate) fn begin_write(database: &mut Database, is_harmless: bool) -> Result<()> {
+    following::catch_up_within(database)?;
     // An app that names no schema has taken the old one's place, and the old copy would lack what it writes.
     if !is_harmless && !database.has_app_schema() && super::number(database)?.is_some() {
-        following::catch_up_within(database)?;
         return super::release(database);
     }
     let Some(outdated) = versions::outdated(database)? else {
         return Ok(());
     };
-    let has_just_forwarded = following::catch_up_within(database)?;
     let is_open = with_both(database, |database, copy, _| {
         copy.begin_write(Durability::Durable)?;
         let begun = versions::may_use(database, copy).and_then(|may_use| {
             // The list of edited local rows starts afresh, once the database in use has committed them.
-            if !has_just_forwarded {
+            if !database.old_app.has_just_forwarded {
                 copy.rows.forget_noted_edits()?;
             }
             Ok(may_use)

@@ -1,6 +1,6 @@
 //! Whether the app is too old for a database, by the numbers that migrations state as `PRAGMA user_version`.
 
-use std::cell::Cell;
+use std::{borrow::Cow, cell::Cell};
 
 use circlestore_protocol::{Audience, Epoch, SealPurpose};
 use circlestore_rows::schema::SchemaVersions;
@@ -53,14 +53,18 @@ pub(crate) fn outdated(database: &Database) -> Result<Option<Error>> {
     Ok((app < needed).then_some(Error::AppOutdated { app, needed }))
 }
 
-/// Fails unless a migration, which follows those that are queued, has a number that warns the apps that it would mislead.
-pub(crate) fn check_number(database: &Database, queued: &[String], ddl: &str) -> Result<()> {
+/// A migration that follows those that are queued, with a number that warns the apps that it would mislead.
+pub(crate) fn numbered<'a>(
+    database: &Database,
+    queued: &[String],
+    ddl: &'a str,
+) -> Result<Cow<'a, str>> {
     let stated = |ddl: &String| SchemaVersions::default().after(ddl).current;
     let current = match queued.iter().rev().find_map(stated) {
         Some(current) => current,
         None => user_version(database, database)?,
     };
-    Ok(SchemaVersions::check_next(current, ddl)?)
+    Ok(SchemaVersions::numbered(current, ddl))
 }
 
 /// What `PRAGMA user_version` gives an app whose statements run in `shown`.
