@@ -9,6 +9,7 @@ pub(crate) mod connection;
 mod edition;
 mod erasing;
 mod pieces;
+mod probe;
 mod reading;
 mod restrictions;
 mod share;
@@ -113,6 +114,12 @@ impl Archive {
             |node| async move { node.is_primary().await.map(drop) },
         )
         .await
+    }
+
+    /// As [`Self::reach_any`], but other reads cannot keep it waiting.
+    pub async fn probe(&self) -> Result<(), Fault> {
+        let ask = |pool| connection::lend(pool, |node| async move { node.is_primary().await });
+        probe::past_reads(self.reach_any(), self.writers.nodes(), ask).await
     }
 
     /// Brings the tables to this version's format, in one transaction. It adds to them and changes no

@@ -299,7 +299,7 @@ impl OpenLogs {
 
     async fn survey_readers(&self) {
         loop {
-            let is_readable = self.archive.reach_any().await.is_ok();
+            let is_readable = self.archive.probe().await.is_ok();
             self.metrics.archive_readable.set(is_readable.into());
             let mut pause = SURVEY_EVERY;
             if is_readable {
