@@ -18,7 +18,7 @@ pub(crate) use self::{
     backlog::BacklogLimit,
     budgets::{Charge, DailyUsage},
     downloads::DownloadQuota,
-    read_queue::{ReadLane, ReadQueue, ReadTurn},
+    read_queue::{ReadLane, ReadQueue, ReadTurn, StoreStep},
     row_rates::RowRates,
     sessions::{DeviceSessions, SessionPlace},
     throttled::{Limit, ThrottledUsers},

@@ -30,11 +30,22 @@ pub(crate) enum ReadLane {
     Backlog,
 }
 
+/// What a greeting waits for before it has its store. In a cluster these need different engines.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum StoreStep {
+    /// The store's history, since it is not open.
+    Opening,
+    /// Only the end of its log.
+    CatchingUp,
+}
+
 pub(crate) struct ReadQueue {
     /// The free places of each [`ReadLane`], in that order.
     lanes: [Semaphore; 4],
     answered_at: Mutex<Option<Duration>>,
     backlog_until: Mutex<Duration>,
+    /// When a greeting last got past each [`StoreStep`], in that order.
+    passed_at: Mutex<[Option<Duration>; 2]>,
 }
 
 /// The right to make one read from the engine now.
@@ -55,6 +66,7 @@ impl ReadQueue {
             .map(Semaphore::new),
             answered_at: Mutex::default(),
             backlog_until: Mutex::default(),
+            passed_at: Mutex::default(),
         }
     }
 
@@ -82,6 +94,15 @@ impl ReadQueue {
         self.answered_at
             .lock()
             .is_some_and(|at| now < at + STUCK_AFTER)
+    }
+
+    pub fn note_passed(&self, step: StoreStep, now: Duration) {
+        self.passed_at.lock()[step as usize] = Some(now);
+    }
+
+    /// Whether any greeting has got past this step after that time.
+    pub fn has_passed_since(&self, step: StoreStep, since: Duration) -> bool {
+        self.passed_at.lock()[step as usize].is_some_and(|at| at > since)
     }
 }
 

@@ -20,7 +20,11 @@ use super::{
     rosters::{require_readable, send_list, send_rosters},
 };
 use crate::{
-    Unserved, limits::ReadLane, log::StoreLog, open_stores::OpenStores, routing::MarkCheck,
+    Unserved,
+    limits::{ReadLane, StoreStep},
+    log::StoreLog,
+    open_stores::OpenStores,
+    routing::MarkCheck,
     store::Store,
 };
 
@@ -72,7 +76,14 @@ pub(super) async fn greet(
         return Err(CloseReason::BadMessage.into());
     }
     let (store, is_to_send) = match opening {
-        Opening::Checked => (stores.find(hello.store).await?, false),
+        Opening::Checked => {
+            let step = match stores.opened(hello.store) {
+                Some(_) => StoreStep::CatchingUp,
+                None => StoreStep::Opening,
+            };
+            let found = outlet.await_store(step, stores.find(hello.store));
+            (Box::pin(found).await?, false)
+        }
         Opening::ToSend(store) => (Some(store), true),
     };
     let Some(store) = store else {

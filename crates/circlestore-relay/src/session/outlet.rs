@@ -9,13 +9,14 @@ use circlestore_protocol::{
     codec::encode,
     message::{Fragment, ToDevice},
 };
+use futures_util::FutureExt;
 
 use super::End;
 use crate::{
     Unserved,
     context::RelayContext,
     fanout::{Downlink, Line},
-    limits::ReadLane,
+    limits::{ReadLane, StoreStep},
     rates::UserRate,
     scheduler::Class,
 };
@@ -27,6 +28,8 @@ const COUNT_EVERY: usize = 16 << 10;
 const LEAST_SPENT: usize = 4 << 10;
 /// See [`Outlet::usual_saving`].
 const SAVING_GROWTH: u64 = 3;
+/// After this long the trouble may be with one store on this relay alone.
+const KEPT_FOR_A_STORE: Duration = Duration::from_secs(5);
 
 pub(super) struct Outlet<'a> {
     downlink: Arc<Downlink>,
@@ -360,6 +363,31 @@ impl<'a> Outlet<'a> {
         })
     }
 
+    /// Awaits a greeting's store. For a while the device is kept if other greetings get theirs, since the relay is then
+    /// only slow, and the next would have the same work to do. From a relay that has lost its engine it hears nothing.
+    pub async fn await_store<T>(
+        &mut self,
+        step: StoreStep,
+        finding: impl Future<Output = Result<Option<T>, Unserved>>,
+    ) -> Result<Option<T>, End> {
+        let (context, mut finding) = (self.context, std::pin::pin!(finding));
+        let (host, heartbeat) = (context.host(), 2 * context.limits().beat());
+        let began = host.now();
+        let is_moving = |context: &RelayContext| {
+            let lately = host.now().saturating_sub(heartbeat).max(began);
+            host.now() < began + KEPT_FOR_A_STORE && context.reads().has_passed_since(step, lately)
+        };
+        let found = match self.keep_device_for(&mut finding, is_moving).await {
+            Ok(found) => found?,
+            // An opening that ended with each device that left would never be finished.
+            Err(end) => return finding.map(|_| Err(end)).await,
+        };
+        if found.is_some() {
+            context.reads().note_passed(step, host.now());
+        }
+        Ok(found)
+    }
+
     pub async fn flush(&mut self) -> Result<(), End> {
         poll_fn(|cx| self.downlink.line().poll_flush(cx))
             .await
@@ -370,7 +398,7 @@ impl<'a> Outlet<'a> {
     async fn keep_device_for<T>(
         &mut self,
         work: impl Future<Output = T>,
-        is_moving: fn(&RelayContext) -> bool,
+        is_moving: impl Fn(&RelayContext) -> bool,
     ) -> Result<T, End> {
         tokio::select! {
             biased;
@@ -383,7 +411,7 @@ impl<'a> Outlet<'a> {
     async fn say_wait(
         &mut self,
         beats: u32,
-        is_moving: fn(&RelayContext) -> bool,
+        is_moving: impl Fn(&RelayContext) -> bool,
     ) -> Result<Infallible, End> {
         let (host, beat) = (self.context.host(), self.context.limits().beat());
         let mut since = self.spoke_at.max(self.downlink.sent_at());

@@ -170,7 +170,7 @@ fn a_store_that_nobody_follows_gives_up_its_memory_to_one_that_many_do() {
     assert_eq!(world.metric("engine_reads_total"), reads);
 }
 
-fn say_hello(world: &mut World, who: usize) -> ConnectionId {
+pub fn say_hello(world: &mut World, who: usize) -> ConnectionId {
     let (connection, nonce) = world.challenged();
     let hello = encode(&world[who].hello(&nonce));
     world.relay.send(connection, hello);
