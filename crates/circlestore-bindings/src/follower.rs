@@ -177,7 +177,8 @@ impl Follower {
         };
         // A folder that cannot be read is reported by the next connection.
         let _ = self.syncer.finish_purges(now);
-        self.offline_until = now + self.syncer.pause_off_screen().as_millis() as u64;
+        let offline = self.rotation.pause_off_screen(&mut self.syncer);
+        self.offline_until = now + offline.as_millis() as u64;
     }
 
     /// What to do now.

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, LazyLock};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
@@ -34,7 +35,7 @@ use url::Url;
 use crate::link::{Counts, LinkClass};
 
 /// How long a relay may take to complete its first handshake with the lab.
-const FIRST_HANDSHAKE: std::time::Duration = std::time::Duration::from_secs(30);
+const FIRST_HANDSHAKE: Duration = Duration::from_secs(30);
 
 /// The first bytes of the two messages of flow control. Looking for these spares a light device
 /// from decoding the blocks that another has already checked.
@@ -135,7 +136,7 @@ impl Dialer {
     /// Connects to the relay with this number, counting round, and returns its challenge too.
     pub async fn dial(&self, relay: usize, link: Option<LinkClass>) -> Result<(Socket, Challenge)> {
         let url = &self.urls[relay % self.urls.len()];
-        let mut socket = self.open(url, link, Counts::default()).await?;
+        let mut socket = (self.open(url, link, Counts::default(), Duration::MAX)).await?;
         let challenge = Challenge::of(url.as_str(), socket.receive().await?)?;
         Ok((socket, challenge))
     }
@@ -145,39 +146,36 @@ impl Dialer {
         &self,
         itinerary: &mut Itinerary,
         (link, counts): (Option<LinkClass>, Counts),
-        patience: std::time::Duration,
+        patience: Duration,
     ) -> Result<(Socket, Challenge)> {
         loop {
-            let attempt = async {
-                let mut socket = self
-                    .open(&itinerary.url().parse()?, link, counts.clone())
-                    .await?;
-                loop {
-                    match socket.receive().await? {
-                        ToDevice::Directions(directions) => {
-                            let is_sent_away = directions.is_sent_away;
-                            itinerary.follow(directions, unix_ms());
-                            if is_sent_away {
-                                return anyhow::Ok(None);
-                            }
-                        }
-                        first => {
-                            return Ok(Some((socket, Challenge::of(itinerary.relay(), first)?)));
+            let url = itinerary.url().parse()?;
+            let mut socket = self.open(&url, link, counts.clone(), patience).await?;
+            loop {
+                match step(patience, socket.receive()).await?? {
+                    ToDevice::Directions(directions) => {
+                        let is_sent_away = directions.is_sent_away;
+                        itinerary.follow(directions, unix_ms());
+                        if is_sent_away {
+                            break;
                         }
                     }
+                    first => return Ok((socket, Challenge::of(itinerary.relay(), first)?)),
                 }
-            };
-            let attempt = tokio::time::timeout(patience, attempt).await;
-            if let Some(connected) = attempt.context("the relay is silent")?? {
-                return Ok(connected);
             }
         }
     }
 
-    async fn open(&self, url: &Url, link: Option<LinkClass>, counts: Counts) -> Result<Socket> {
+    async fn open(
+        &self,
+        url: &Url,
+        link: Option<LinkClass>,
+        counts: Counts,
+        patience: Duration,
+    ) -> Result<Socket> {
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        let tcp =
-            TcpStream::connect((host, url.port_or_known_default().unwrap_or_default())).await?;
+        let port = url.port_or_known_default().unwrap_or_default();
+        let tcp = step(patience, TcpStream::connect((host, port))).await??;
         tcp.set_nodelay(true)?;
         let mut stream: Box<dyn Stream> = match link {
             Some(link) => Box::new(link.behind(tcp)),
@@ -194,16 +192,11 @@ impl Dialer {
             *heard.lock() = Instant::now()
         }));
         if url.scheme() == "wss" {
-            stream = Box::new(
-                self.tls
-                    .connect(ServerName::try_from(host.to_owned())?, stream)
-                    .await?,
-            );
+            let name = ServerName::try_from(host.to_owned())?;
+            stream = Box::new(step(patience, self.tls.connect(name, stream)).await??);
         }
-        let (stream, _) = ClientBuilder::new()
-            .uri(url.as_str())?
-            .connect_on(stream)
-            .await?;
+        let client = ClientBuilder::new().uri(url.as_str())?;
+        let (stream, _) = step(patience, client.connect_on(stream)).await??;
         Ok(Socket {
             stream,
             flow: FlowReceiver::default(),
@@ -211,6 +204,11 @@ impl Dialer {
             heard_at,
         })
     }
+}
+
+/// As in the library, each step of a connection has the whole patience.
+async fn step<T>(patience: Duration, work: impl Future<Output = T>) -> Result<T> {
+    (tokio::time::timeout(patience, work).await).context("the relay is silent")
 }
 
 pub fn unix_ms() -> u64 {

@@ -257,7 +257,7 @@ impl<'a> Driver<'a> {
     }
 
     async fn pause_while_off_screen(&mut self) {
-        let until = Instant::now() + self.syncer.pause_off_screen();
+        let until = Instant::now() + self.rotation.pause_off_screen(&mut self.syncer);
         loop {
             self.heed_screen();
             // A folder that cannot be read is reported by the next connection.

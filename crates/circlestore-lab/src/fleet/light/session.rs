@@ -25,10 +25,6 @@ use crate::{
     history,
 };
 
-const GREETING: Duration = Duration::from_millis(1500);
-const LONGEST_BACK_OFF_MS: u64 = 5_000;
-/// The bounds of the pause before a device in a pocket, with nothing to send, connects again.
-const POCKET_PAUSES: [Duration; 2] = [Duration::from_secs(2), Duration::from_secs(300)];
 /// The fleet gathers over some seconds before the load. Returning all at once is an event of a
 /// workload.
 const BETWEEN_FIRST_CONNECTIONS: Duration = Duration::from_micros(250);
@@ -65,7 +61,6 @@ impl Light {
         let devices = self.shared.world.population.devices();
         sleep(BETWEEN_FIRST_CONNECTIONS * rand::random_range(0..devices)).await;
         loop {
-            let rounds = itinerary.rounds().min(7);
             next = match next {
                 Break::Opened => {
                     Box::pin(self.connection(&mut itinerary, &mut orders, &mut failures)).await
@@ -76,17 +71,16 @@ impl Light {
                 }
                 Break::Failed if self.is_idle_in_pocket() => {
                     itinerary.move_on(unix_ms());
-                    let longest = POCKET_PAUSES[1].min(POCKET_PAUSES[0] * (1 << failures.min(16)));
+                    let longest = Syncer::longest_pause_off_screen(failures);
                     failures += 1;
-                    self.stay_offline(longest.mul_f64(rand::random_range(0.5..1.0)), &mut orders)
-                        .await
+                    let pause = longest.mul_f64(rand::random_range(0.5..1.0))
+                        + itinerary.spread_off_screen().mul_f64(rand::random());
+                    self.stay_offline(pause, &mut orders).await
                 }
                 Break::Failed => {
                     itinerary.move_on(unix_ms());
                     failures += 1;
-                    let pause = Duration::from_millis(rand::random_range(
-                        0..LONGEST_BACK_OFF_MS.min(50 << rounds),
-                    ));
+                    let pause = itinerary.longest_pause().mul_f64(rand::random());
                     self.meanwhile(sleep(pause), &mut orders)
                         .await
                         .err()
@@ -241,10 +235,7 @@ impl Light {
         orders: &mut Orders,
         failures: &mut u32,
     ) -> Break {
-        let (world, greeting) = (
-            self.shared.world.clone(),
-            GREETING * (1 << itinerary.rounds().min(4)),
-        );
+        let (world, greeting) = (self.shared.world.clone(), itinerary.greeting_patience());
         let link = (world.link(self.record.number), self.gauge.bytes.clone());
         let dial = Box::pin(world.dialer.follow(itinerary, link, greeting));
         let (mut socket, nonce) = match self.meanwhile(dial, orders).await {

@@ -102,9 +102,14 @@ impl Pocket {
         self.catch_up_every = interval;
     }
 
+    /// As [`crate::Syncer::longest_pause_off_screen`].
+    pub fn longest_pause(failures: u32) -> Duration {
+        Duration::from_millis(LONGEST_PAUSE_MS.min(SHORTEST_PAUSE_MS << failures.min(16)))
+    }
+
     /// As [`crate::Syncer::pause_off_screen`].
     pub fn pause_after_failure(&mut self, random: &mut Random<'_>) -> Duration {
-        let longest = LONGEST_PAUSE_MS.min(SHORTEST_PAUSE_MS << self.failures.min(16));
+        let longest = Self::longest_pause(self.failures).as_millis() as u64;
         self.failures += u32::from(!self.is_on_screen);
         Duration::from_millis(longest / 2 + random.below(longest / 2))
     }

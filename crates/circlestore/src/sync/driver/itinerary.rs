@@ -3,7 +3,10 @@
 //! Directions can cost time, and nothing else. Each round comes to every relay of the device's own list, and one that has
 //! sent the device where it could not go is then asked to serve it anyway.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use circlestore_protocol::{
     StoreId,
@@ -22,6 +25,12 @@ const STAYS_FOR_MS: u64 = 600_000;
 const MOST_REDIRECTS: u32 = 3;
 const MOST_HOMES: usize = 3;
 const MOST_OTHERS: usize = 5;
+/// How long a relay may take over each step of the greeting, until some have failed.
+pub(super) const GREETING: Duration = Duration::from_millis(1500);
+const FIRST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// A zone's 150,000 resting devices then return at 5,000 a second, which is a fraction of what its relays can greet.
+const SPREAD_OFF_SCREEN: Duration = Duration::from_secs(30);
 
 /// What a device remembers of a cluster from one sync to the next.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +55,8 @@ pub struct Itinerary {
     failed: BTreeSet<String>,
     redirects: u32,
     rounds: u32,
+    /// Attempts that have failed since a relay last worked.
+    failures: u32,
 }
 
 #[derive(Debug)]
@@ -80,6 +91,7 @@ impl Itinerary {
             failed: BTreeSet::new(),
             redirects: 0,
             rounds: 0,
+            failures: 0,
         };
         itinerary.fill_round(now_ms);
         itinerary
@@ -116,6 +128,32 @@ impl Itinerary {
     /// How often every relay has failed since one last worked.
     pub fn rounds(&self) -> u32 {
         self.rounds
+    }
+
+    /// How long the present relay may take to accept a connection, and over each step of the greeting, on a fast link.
+    pub fn greeting_patience(&self) -> Duration {
+        GREETING * (1 << self.doublings().min(4))
+    }
+
+    /// The bound of the random pause before the present relay is tried.
+    pub fn longest_pause(&self) -> Duration {
+        LONGEST_PAUSE.min(FIRST_PAUSE * (1 << self.doublings().min(7)))
+    }
+
+    /// The bound of a further random pause, for a device that is off screen and has nothing to send. In a large cluster
+    /// so many can lose their connections at once that they would keep the devices on screen from connecting.
+    pub fn spread_off_screen(&self) -> Duration {
+        // Only a cluster with more relays than a store has homes names any.
+        match self.known.homes.is_empty() {
+            true => Duration::ZERO,
+            false => SPREAD_OFF_SCREEN,
+        }
+    }
+
+    /// A store's homes are in different zones, so if that many relays fail, they are more likely slow than lost. A device
+    /// that knows a dozen must not leave a greeting half done at each of them.
+    fn doublings(&self) -> u32 {
+        self.rounds.max(self.failures / MOST_HOMES as u32)
     }
 
     /// Whether every other relay has failed since one last worked.
@@ -160,6 +198,7 @@ impl Itinerary {
     /// Notes that the present relay serves the device, so that a failure begins a new round.
     pub fn note_success(&mut self, now_ms: u64) {
         (self.redirects, self.rounds) = (0, 0);
+        self.failures = 0;
         self.failed.clear();
         self.stops.truncate(1);
         self.fill_round(now_ms);
@@ -172,6 +211,7 @@ impl Itinerary {
         };
         self.stops.retain(|it| it.url != url);
         self.failed.insert(url.clone());
+        self.failures = self.failures.saturating_add(1);
         if self.stops.is_empty() {
             self.rounds += 1;
             self.redirects = 0;
@@ -258,6 +298,38 @@ mod tests {
         itinerary.follow(directions(true, "xy", "z"), NOW);
         assert_eq!(rest_of_round(&mut itinerary), "xyAb");
         assert_eq!(rest_of_round(&mut itinerary), "xyabz");
+    }
+
+    /// The patience with each of so many relays that fail in a row, in milliseconds.
+    fn patience_in_turn(itinerary: &mut Itinerary, relays: usize) -> Vec<u128> {
+        let fail = |_| {
+            let patience = itinerary.greeting_patience();
+            itinerary.move_on(NOW);
+            patience.as_millis()
+        };
+        (0..relays).map(fail).collect()
+    }
+
+    #[test]
+    fn patience_doubles_with_every_third_failure_however_many_relays_are_known() {
+        for own in ["abc", "abcdefghijklmn"] {
+            let mut itinerary = with_own(own, None, NOW);
+            let expected = [1500, 3000, 6000, 12_000, 24_000, 24_000].map(|it| [it; 3]);
+            assert_eq!(patience_in_turn(&mut itinerary, 18), expected.concat());
+            itinerary.note_success(NOW);
+            assert_eq!(patience_in_turn(&mut itinerary, 3), [1500; 3]);
+        }
+    }
+
+    #[test]
+    fn only_a_large_clusters_resting_devices_spread_their_return() {
+        let mut itinerary = with_own("abc", None, NOW);
+        itinerary.follow(directions(false, "", "abc"), NOW);
+        assert_eq!(itinerary.spread_off_screen(), Duration::ZERO);
+        itinerary.follow(directions(false, "axy", "bc"), NOW);
+        itinerary.move_on(NOW);
+        assert_eq!(itinerary.spread_off_screen(), SPREAD_OFF_SCREEN);
+        assert_eq!(itinerary.longest_pause(), FIRST_PAUSE);
     }
 
     #[test]

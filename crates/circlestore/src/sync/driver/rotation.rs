@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use circlestore_protocol::message::ToDevice;
 
-use super::itinerary::{Itinerary, KnownRelays};
+use super::itinerary::{GREETING, Itinerary, KnownRelays};
 use crate::{
     Device, Error, Result,
     storage::{Durability, Sql},
@@ -18,15 +18,11 @@ const MISSED_HEARTBEATS: u32 = 3;
 const MISSED_UNDER_LOAD: u32 = 10;
 /// A resting device's heartbeat may be late by this fraction of its interval: 7.5 s in two minutes.
 const RESTING_LATENESS: u32 = 16;
-/// How long a relay may take over each step of the greeting. It doubles each time that all of them
-/// have failed.
-const GREETING: Duration = Duration::from_millis(1500);
 /// On top of every wait come so many round trips. TCP takes up to three to notice that a packet
 /// is lost, and one more to replace it.
 const ROUND_TRIPS_ALLOWED: u32 = 4;
 /// A longer measurement says more about a busy relay than about the link.
 const LONGEST_ROUND_TRIP: Duration = Duration::from_secs(3);
-const LONGEST_PAUSE_MS: u64 = 5_000;
 /// An enrolment takes four connections. Far more in a row means a relay that is leading the device
 /// on.
 const RECONNECTS_AT_ONCE: u32 = 16;
@@ -168,7 +164,7 @@ impl Rotation {
 
     /// How long that relay may take to accept a connection, and over each step of the greeting.
     pub fn greeting_patience(&self) -> Duration {
-        GREETING * (1 << self.rounds().min(4)) + self.extra_patience()
+        self.itinerary.greeting_patience() + self.extra_patience()
     }
 
     /// How long a driver that cannot see the steps may wait for the relay's first message, which
@@ -248,24 +244,28 @@ impl Rotation {
         self.itinerary.has_tried_all()
     }
 
-    /// Gives up the relay, and returns the pause before the next: short until all have failed, then
+    /// Gives up the relay, and returns the pause before the next: short at first, then
     /// longer and longer.
     pub fn move_on(&mut self) -> Duration {
         self.itinerary.move_on(self.device.lock().unix_ms());
         (self.has_directed, self.has_worked) = (false, false);
         self.store_known_relays();
-        Duration::from_millis(
-            self.device
-                .random()
-                .below(LONGEST_PAUSE_MS.min(50 << self.rounds())),
-        )
+        self.draw_below(self.itinerary.longest_pause())
+    }
+
+    /// As [`Syncer::pause_off_screen`], and longer by chance in a large cluster.
+    pub fn pause_off_screen(&self, syncer: &mut Syncer) -> Duration {
+        syncer.pause_off_screen() + self.draw_below(self.itinerary.spread_off_screen())
+    }
+
+    fn draw_below(&self, bound: Duration) -> Duration {
+        match bound.as_millis() as u64 {
+            0 => Duration::ZERO,
+            bound_ms => Duration::from_millis(self.device.random().below(bound_ms)),
+        }
     }
 
     fn extra_patience(&self) -> Duration {
         Self::extra_patience_for(self.round_trip.unwrap_or_default())
-    }
-
-    fn rounds(&self) -> u32 {
-        self.itinerary.rounds().min(7)
     }
 }

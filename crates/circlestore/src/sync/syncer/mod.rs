@@ -358,6 +358,11 @@ impl Syncer {
             .pause_after_failure(&mut self.replica.device.random())
     }
 
+    /// The bound of that pause after so many earlier failures. It is at least half as long.
+    pub fn longest_pause_off_screen(failures: u32) -> Duration {
+        pocket::Pocket::longest_pause(failures)
+    }
+
     /// Whether the link carries a backlog, a large write or a file.
     pub(super) fn is_link_loaded(&self) -> bool {
         self.flow.is_loaded() || self.parts.sender.is_uploading() || self.is_downloading_files()
