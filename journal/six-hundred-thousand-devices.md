@@ -76,6 +76,14 @@ The lab needed one change. Nobody could say beforehand when 32 machines would be
   etcd took 2.4. The earlier figure came from loopback, where the sender also pays for the reader. Nothing was changed.
 - **That losing a zone would be harder than getting it back.** In run 2 the cut-off relays had closed their resting devices' connections. Those devices all learned of it as the network healed, and reconnected within two seconds.
 
+## The second attempt
+
+Questions 2 to 5 were still open, and three more had come up.
+
+6. **Does the cluster outlive the loss of a zone and its return,** once devices grow more patient and resting ones spread their return?
+7. **How much of the storm was the generators'?** They get twice the cores.
+8. **Do all 5,000 stores give right answers** through a revocation, a lost machine, and a zone that goes and comes back?
+
 ## What is left
 
 - **A storm of reconnections feeds itself.** A device gives a relay 1.5 s, and then tries the next at once. Its patience grows only after all of up to 14 relays have failed. Once handshakes queue for longer than that, all the work is wasted:
