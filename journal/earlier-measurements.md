@@ -300,7 +300,7 @@ most rows moved from the store into circles, or several stores. More machines al
 ## Fault trials on separate machines
 
 These are of format 5, on two groups of four virtual machines with 8 cores each and TLS throughout. Four clusters shared each group's three servers. The hosts took back 0.5 to 4% of a server's
-processor time at the median, and 45% in the worst ten seconds. Each figure is one run, by the commands [below](../docs/internals/reliability.md#running-the-trials).
+processor time at the median, and 45% in the worst ten seconds. Each figure is one run, by the commands [in the manual](../docs/internals/reliability.md#running-the-trials).
 
 | what ran | passed | writes saved | lost | five promises broken |
 | --- | --- | --- | --- | --- |

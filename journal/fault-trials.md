@@ -40,7 +40,7 @@ No acknowledged write was lost, and no promise broken. Two nodes failed to come 
 On the shared build machine, at a load of 60 to 140 on 32 cores, single faults stalled writes for up to 15 s. So did the loss of a
 PostgreSQL primary, for up to 7.7 s, which is not on a write's path at all, and the median write took up to a second where it takes
 6 ms. I put that down to the machine, and the same programs on separate machines bore it out. That is why the test command prints
-stalls and asserts none. [The figures](../docs/internals/reliability.md) are from separate machines.
+stalls and asserts none. [The figures](../docs/internals/reliability.md#results-on-separate-machines) are from separate machines.
 
 ## The bound that moved
 

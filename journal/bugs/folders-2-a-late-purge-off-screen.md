@@ -7,7 +7,7 @@ Status: fixed.
 **Cause.** A resting device notices a dead connection only when a heartbeat is overdue, and that came every four minutes.
 
 **Fix.** It comes every two minutes, so the bound is 128 s: see [the pocket](../pocket.md#a-dead-connection). That was done before the bug had this file, and the list of known issues had not followed.
-[A later trial](../../docs/internals/reliability.md) measured 111 s at most.
+[A later trial](../checks-of-formats-5-and-6.md#the-latest-check) measured 111 s at most.
 
 **Test.** `a_resting_device_gives_up_a_dead_connection_after_one_heartbeat_or_as_soon_as_it_writes`, in the simulation's `regressions/pockets.rs`, pins the bound.
 
