@@ -37,6 +37,7 @@ mod scrub;
 mod soundness;
 mod strangers;
 mod strays;
+mod unused_bytes;
 
 /// Room for a few statements for each table, and the app's own.
 const CACHED_STATEMENTS: usize = 1024;

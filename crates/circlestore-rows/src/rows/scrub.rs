@@ -2,11 +2,13 @@
 //!
 //! `secure_delete` zeroes deleted cells and freed pages. It is not enough: when SQLite rebalances a
 //! b-tree, old copies of the cells that it moved stay in the unused middle of pages that live on.
-//! So the tables that held the rows are written again, onto clean pages.
+//! So the [unused bytes](super::unused_bytes) of the tables that held the rows are zeroed. Where SQLite has been built
+//! without access to its pages, those tables are written again, onto clean pages.
 
 use circlestore_protocol::{Audience, CircleId};
 use rusqlite::{OptionalExtension, Params, config::DbConfig};
 
+use super::unused_bytes;
 use crate::{
     Result, Rows,
     local::search,
@@ -37,6 +39,8 @@ const OF_THE_STORE: [&str; 2] = [deletions::OF_THE_STORE, versions::OF_THE_STORE
 
 /// Zeroing a free page writes it twice.
 const ROWS_FOR_A_FREE_PAGE: u64 = 2;
+/// Zeroing the unused bytes around so many rows costs about what it does to write one again.
+const ROWS_ZEROED_FOR_A_ROW: u64 = 16;
 
 /// A migration may rename the table before it is scrubbed.
 fn lasting_name(table: &Table) -> String {
@@ -84,11 +88,19 @@ impl Rows {
     pub fn cost_of_scrubbing(&self, tables: &[String], limit: u64) -> Result<u64> {
         let free = (self.connection).pragma_query_value(None, "freelist_count", |row| row.get(0));
         let mut cost = free.map(|pages: u32| u64::from(pages) * ROWS_FOR_A_FREE_PAGE)?;
-        // A search index costs about what its table does.
+        let can_zero = unused_bytes::can_be_zeroed(&self.connection)?;
         for table in tables.iter().filter(|it| !self.searches.has(it)) {
             let mut synced = self.catalog.schema().tables.iter();
-            let name = (synced.find(|it| lasting_name(it) == *table)).map_or(table, |it| &it.name);
-            cost += self.count_rows(&quote(name), [], limit.saturating_sub(cost))?;
+            let synced = synced.find(|it| lasting_name(it) == *table);
+            // A search index is built again, which costs about what it does to write its table again.
+            let is_searched = synced.is_some_and(|it| self.searches.over(&[it]).next().is_some());
+            let rows_for_one = match can_zero && !is_searched {
+                true => ROWS_ZEROED_FOR_A_ROW,
+                false => 1,
+            };
+            let most = limit.saturating_sub(cost).saturating_mul(rows_for_one);
+            let name = quote(synced.map_or(table, |it| &it.name));
+            cost += self.count_rows(&name, [], most)?.div_ceil(rows_for_one);
         }
         Ok(cost)
     }
@@ -135,7 +147,7 @@ impl Rows {
         self.is_staging_copy
     }
 
-    /// Writes a table and its indexes again, with the same rows, if it still exists.
+    /// Leaves nothing but its rows in the pages of a table and its indexes, if it still exists.
     pub fn scrub(&mut self, table: &str) -> Result<()> {
         if table == digest::DIGESTS {
             return digest::settle_all(&self.connection);
@@ -148,6 +160,13 @@ impl Rows {
         let mut tables = catalog.schema().tables.iter();
         let synced = tables.find(|it| lasting_name(it) == table);
         let table = synced.map_or(table, |it| &it.name);
+        match unused_bytes::can_be_zeroed(&self.connection)? {
+            true => unused_bytes::zero(&self.connection, table),
+            false => self.write_again(table, synced),
+        }
+    }
+
+    fn write_again(&mut self, table: &str, synced: Option<&Table>) -> Result<()> {
         let columns = stored_columns(&self.connection, table)?;
         if columns.is_empty() {
             return Ok(());

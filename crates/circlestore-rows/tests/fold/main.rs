@@ -50,6 +50,7 @@ mod returning;
 mod routes;
 mod rowids;
 mod sandbox;
+mod scrubbing;
 mod shifted_ordinals;
 mod spanning;
 mod storage;

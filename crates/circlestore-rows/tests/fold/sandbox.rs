@@ -34,6 +34,8 @@ fn statements_that_reach_outside_the_apps_tables_are_refused() {
         "SELECT * FROM circlestore__lagging",
         "SELECT 1 FROM patient WHERE EXISTS (SELECT 1 FROM circlestore__digests)",
         "SELECT * FROM dbstat",
+        "SELECT * FROM sqlite_dbpage",
+        "UPDATE sqlite_dbpage SET data = data",
         "SELECT * FROM pragma_database_list",
         "SELECT load_extension('x')",
     ] {

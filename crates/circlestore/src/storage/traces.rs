@@ -280,13 +280,19 @@ pub(crate) fn wipe_traces(
     let (mut outcome, mut failed) = (staging::remove_unused_files(shared), BTreeSet::new());
     // This comes first, since it makes room for the rest.
     outcome = outcome.and(file_store::room::free_erased(shared, &wait_for_log));
+    // Weighing the tables counts their rows, so it is done again only if more have come to be owed.
+    let (mut weighed, mut large) = (Vec::new(), Vec::new());
     loop {
         let mut database = shared.lock();
         wait_for_log();
         let Some(tables) = database.get::<Vec<String>>(OWED)? else {
             break;
         };
-        let large = large_tables(&database, &tables, most_rows)?;
+        if !tables.iter().all(|it| weighed.contains(it)) {
+            large = large_tables(&database, &tables, most_rows)?;
+            weighed.clone_from(&tables);
+        }
+        large.retain(|it| tables.contains(it));
         let is_due = |it: &String| !failed.contains(it) && !large.contains(it);
         if let Some(table) = tables.into_iter().rfind(is_due) {
             if let Err(error) = scrub(&mut database, &table) {
