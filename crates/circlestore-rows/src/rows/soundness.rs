@@ -3,17 +3,19 @@
 use crate::{
     Result, Rows,
     schema::{quote, search::KEYS_OF_AN_INDEX},
-    state::tables::read_row,
+    state::{reference_history::ReferenceHistory, tables::read_row},
     value::pack,
 };
 
 /// The tables that [`Rows::hash_of_records`] leaves out.
-const UNHASHED: [&str; 8] = [
+const UNHASHED: [&str; 9] = [
     // Digests cover these, and they can be as large as the rows.
     "circlestore__digests",
     "circlestore__versions",
     "circlestore__circle_versions",
     "circlestore_conflicts",
+    // So can this. It is a hash chain, whose head is hashed in its place.
+    "circlestore__reference_history",
     // These end up in indexes, which SQLite checks.
     "circlestore__index_edits",
     "circlestore__indexed_early",
@@ -29,6 +31,11 @@ impl Rows {
             let check = "SELECT integrity_check = 'ok' FROM pragma_integrity_check(?)";
             Ok(rows.connection.query_row(check, [name], |row| row.get(0))?)
         })
+    }
+
+    /// Whether the reference history leads to its head, which is all that [`Self::hash_of_records`] reads of it.
+    pub fn is_reference_history_sound(&self) -> Result<bool> {
+        ReferenceHistory(&self.connection).is_chained()
     }
 
     /// A hash of SQLite's schema and of the system tables that no digest covers, as a commit would now
@@ -47,6 +54,10 @@ impl Rows {
             }
         }
         let mut hasher = blake3::Hasher::new();
+        hasher.update(&pack(
+            Vec::new(),
+            &ReferenceHistory(&self.connection).head()?,
+        ));
         for query in queries {
             hasher.update(query.as_bytes());
             for row in self

@@ -6,7 +6,7 @@
 //! agree, and a loader can check any tail.
 
 use circlestore_protocol::{Audience, Position, UserId, WriteId};
-use rusqlite::{Connection, OptionalExtension, Params};
+use rusqlite::{Connection, OptionalExtension, Params, types::ValueRef};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -118,6 +118,17 @@ pub(crate) struct PageChain {
     pub(crate) hash: [u8; 32],
 }
 
+impl PageChain {
+    fn followed_by(self, place: (Position, i64), body: &[u8]) -> Self {
+        let chained = pack(Vec::with_capacity(64), &(self, place));
+        let mut hasher = blake3::Hasher::new();
+        Self {
+            position: place.0,
+            hash: *hasher.update(&chained).update(body).finalize().as_bytes(),
+        }
+    }
+}
+
 pub(crate) struct ReferenceHistory<'a>(pub(crate) &'a Connection);
 
 impl ReferenceHistory<'_> {
@@ -182,20 +193,36 @@ impl ReferenceHistory<'_> {
         place: (Position, i64),
         body: &[u8],
     ) -> Result<PageChain> {
-        let chained = pack(Vec::with_capacity(64), &(head, place));
-        let hash = *blake3::Hasher::new()
-            .update(&chained)
-            .update(body)
-            .finalize()
-            .as_bytes();
+        let link = head.followed_by(place, body);
         let mut insert = self
             .0
             .prepare_cached("INSERT INTO circlestore__reference_history VALUES (?, ?, ?, ?)")?;
-        insert.execute((sql(place.0), place.1, hash, body))?;
-        Ok(PageChain {
-            position: place.0,
-            hash,
-        })
+        insert.execute((sql(place.0), place.1, link.hash, body))?;
+        Ok(link)
+    }
+
+    /// Whether each page has the hash that follows from it and the one before. The head then stands for them all.
+    pub(crate) fn is_chained(&self) -> Result<bool> {
+        let mut select = self.0.prepare(
+            "SELECT position, ordinal, hash, body FROM circlestore__reference_history ORDER BY position, ordinal",
+        )?;
+        let (mut pages, mut link) = (select.query([])?, self.start()?);
+        while let Some(page) = pages.next()? {
+            use ValueRef::{Blob, Integer};
+            let (Integer(position), Integer(ordinal), Blob(hash), Blob(body)) = (
+                page.get_ref(0)?,
+                page.get_ref(1)?,
+                page.get_ref(2)?,
+                page.get_ref(3)?,
+            ) else {
+                return Ok(false);
+            };
+            link = link.followed_by((Position(position.cast_unsigned()), ordinal), body);
+            if link.hash != hash {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub(crate) fn head(&self) -> Result<PageChain> {

@@ -52,6 +52,7 @@ mod rowids;
 mod sandbox;
 mod scrubbing;
 mod shifted_ordinals;
+mod soundness;
 mod spanning;
 mod storage;
 mod store_indexes;

@@ -167,6 +167,7 @@ pub(crate) fn save_checksum(copy: &mut Database, load: &impl Serialize) -> Resul
 pub(crate) fn verify_checksum(copy: &mut Database, load: &impl Serialize) -> Result<()> {
     copy.read(|copy| match copy.get::<Option<Hash>>(CHECKSUM)?.flatten() {
         Some(saved) if saved != checksum(copy, load)? => Err(damaged()),
+        Some(_) if !copy.rows.is_reference_history_sound()? => Err(damaged()),
         Some(_) | None => Ok(()),
     })
 }
