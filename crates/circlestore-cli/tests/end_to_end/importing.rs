@@ -521,3 +521,37 @@ fn a_column_that_the_database_lacks_takes_its_default_as_in_an_insert() {
         ["36|active"; 2]
     );
 }
+
+#[test]
+fn the_index_that_a_reference_gets_is_not_preferred_to_the_apps_own_if_it_has_few_values() {
+    let site = Site::new();
+    let relay = site.relay();
+    database(
+        &site,
+        "CREATE TABLE person (id INTEGER PRIMARY KEY);
+         CREATE TABLE \"it's.a message\" (id INTEGER PRIMARY KEY, account REFERENCES person, sender REFERENCES person, sent);
+         CREATE INDEX by_time ON \"it's.a message\" (sent);
+         WITH RECURSIVE n(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM n WHERE n < 3000) INSERT INTO person SELECT n FROM n;
+         INSERT INTO \"it's.a message\" SELECT id, 1 + id % 2, id, id FROM person",
+    );
+    import(&site, &relay).ok();
+    let (ada, ben) = (site.device("ada"), site.device("ben"));
+    ben.ok(&["join", &ada.field(&["invite", "ben"], "code")]);
+    let rename = site.file("m.sql", "ALTER TABLE \"it's.a message\" RENAME TO message");
+    ada.change(&["migrate", &rename]);
+    Device::spread(&[&ada, &ben]);
+    for device in [&ada, &ben] {
+        let uses = |query: &str, index: &str| {
+            let plan = device.rows(&format!(
+                "EXPLAIN QUERY PLAN SELECT * FROM message WHERE {query}"
+            ));
+            assert!(plan.concat().contains(index), "{query}: {plan:?}");
+        };
+        uses("account = 1 ORDER BY sent DESC LIMIT 20", "by_time");
+        uses("account = 1 ORDER BY id DESC LIMIT 20", "SCAN message");
+        uses(
+            "sender = 1 ORDER BY sent DESC LIMIT 20",
+            "circlestore_lookup",
+        );
+    }
+}

@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     Error, Loss, Result, Value,
-    schema::{ColumnId, ROWID, Rowid, Table, TableId, quote},
+    schema::{ColumnId, ROWID, Rowid, Table, TableId, few_values, quote},
     state::catalog::Catalog,
     value::Row,
 };
@@ -19,6 +19,10 @@ use crate::{
 /// A batch ends at this many rows, or this many bytes.
 const BATCH_ROWS: usize = 2048;
 const BATCH_BYTES: usize = 512 << 10;
+
+/// A reference has few values if it has at most so many, and more than so many rows for each on average.
+const FEW_VALUES: u32 = 100;
+const ROWS_FOR_A_VALUE: u32 = 1000;
 
 /// One snapshot of a SQLite database that knows nothing of this library. It is only read.
 pub struct ExistingDatabase(Connection);
@@ -95,7 +99,51 @@ impl ExistingDatabase {
             schema += &sql;
             schema += if may_be_in_a_comment { "\n;\n" } else { ";\n" };
         }
+        let few = self
+            .references_with_few_values()
+            .map_err(Error::UnreadableSource)?;
+        schema.extend(
+            few.iter()
+                .map(|(table, column)| few_values::declaration(table, column)),
+        );
         Ok(schema)
+    }
+
+    /// Those of one column that have no index here, by table and column. One that the library adds must not change their queries' plans.
+    fn references_with_few_values(&self) -> rusqlite::Result<Vec<(String, String)>> {
+        let mut select = self.0.prepare(
+            r#"SELECT DISTINCT list.name, key."from" FROM sqlite_schema AS list, pragma_foreign_key_list(list.name) AS key
+               WHERE list.type = 'table' AND (SELECT count(*) FROM pragma_foreign_key_list(list.name) WHERE id = key.id) = 1
+                 AND list.name NOT LIKE 'circlestore\_%' ESCAPE '\' AND NOT EXISTS (
+                 SELECT 1 FROM pragma_index_list(list.name) AS indexes, pragma_index_info(indexes.name) AS term
+                 WHERE NOT partial AND seqno = 0 AND term.name = key."from" COLLATE NOCASE)"#,
+        )?;
+        let mut few = Vec::new();
+        for reference in select.query_map([], |row| row.try_into())? {
+            let (table, column): (String, String) = reference?;
+            let values = format!(
+                "{0} FROM {1} WHERE {0} NOT NULL",
+                quote(&column),
+                quote(&table)
+            );
+            let test = format!(
+                "SELECT count BETWEEN 1 AND {FEW_VALUES}
+                   AND EXISTS (SELECT {values} LIMIT 1 OFFSET {ROWS_FOR_A_VALUE} * (SELECT count(*) FROM seen))
+                 FROM (SELECT count(*) AS count FROM seen)"
+            );
+            let test = format!(
+                "WITH seen AS MATERIALIZED (SELECT DISTINCT {values} LIMIT {FEW_VALUES} + 1) {test}"
+            );
+            // A column may need a collation or a function of the app's, and the import will say so.
+            if self
+                .0
+                .query_one(&test, [], |row| row.get(0))
+                .unwrap_or(false)
+            {
+                few.push((table, column));
+            }
+        }
+        Ok(few)
     }
 
     /// Matches the schema's tables and columns with this database's by their names.

@@ -21,6 +21,8 @@ pub(super) struct DeclaredSchema {
     pub views: Vec<DeclaredView>,
     pub triggers: Vec<Trigger>,
     pub searches: Vec<DeclaredSearch>,
+    /// The columns that have [few values](super::few_values), each with its table's serial number.
+    pub few_values: Vec<(usize, ColumnId)>,
     /// All that has been done to tables and indexes, in order. Devices do the same.
     pub storage: Vec<ColumnStorage>,
     /// The tables that devices have really dropped. They have no ids, and only `storage` knows them.

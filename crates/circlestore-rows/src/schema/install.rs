@@ -159,6 +159,7 @@ fn statistics(draft: &DeclaredSchema) -> impl Iterator<Item = String> {
             table.place_of(audience.column).unwrap_or_default()
         ));
     }
+    inserts.extend(super::few_values::statistics(draft));
     // This ANALYZE reads no rows: it creates the statistics table, and loads it.
     let reload = || "ANALYZE sqlite_schema".to_owned();
     let wanted = !inserts.is_empty();

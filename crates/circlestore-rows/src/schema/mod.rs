@@ -31,6 +31,7 @@ mod dump;
 pub(crate) mod edition;
 mod error;
 mod explanation;
+pub(crate) mod few_values;
 mod flatten;
 mod footprint;
 mod heirs;

@@ -1,8 +1,8 @@
 //! The text of the SQL by which the fold reads and writes one table.
 
 use crate::schema::{
-    ColumnId, KeyColumn, OnDelete, Reference, ReferenceKind, Rowid, Schema, Table, quote,
-    rowid_ranges,
+    ColumnId, KeyColumn, OnDelete, Reference, ReferenceKind, Rowid, Schema, Table, few_values,
+    quote, rowid_ranges,
 };
 
 /// One table's statements.
@@ -151,6 +151,10 @@ impl ReferenceStatements {
             table,
             pairs.map(|(&column, key)| KeyColumn { column, ..*key }),
         );
+        let by_reference = match reference.columns.len() {
+            1 => few_values::as_selective(&by_reference),
+            _ => by_reference,
+        };
         let audience = table
             .audience
             .map(|audience| quote(&table.columns[audience.column].name));

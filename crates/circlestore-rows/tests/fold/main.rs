@@ -12,6 +12,7 @@ mod device;
 mod dishonest;
 mod drops;
 mod false_checkpoints;
+mod few_values;
 mod forgotten_parents;
 mod full_text;
 mod golden;

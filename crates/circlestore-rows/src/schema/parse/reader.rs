@@ -28,7 +28,7 @@ use crate::schema::{
     TextRules,
     check::limits::{self, Usage},
     draft::{Alteration, DeclaredSchema, DeclaredView, IndexOrigin},
-    loose_references, loss_window,
+    few_values, loose_references, loss_window,
     migrate::lineage::MigrationSoFar,
     problem::Problem,
     quote,
@@ -150,6 +150,12 @@ impl StatementReader {
                 Err(_)
                     if position == Position::START
                         && loss_window::declared_by(statement).is_some() => {}
+                Err(_)
+                    if position == Position::START
+                        && let Some(column) = few_values::declared_by(statement, &self.draft) =>
+                {
+                    self.draft.few_values.push(column)
+                }
                 Err(_) if statement.at() == 0 && source.has_edition_line => {}
                 Err(problem) => self.report.add(statement.at(), problem),
                 Ok(head) => {
