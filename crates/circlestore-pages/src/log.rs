@@ -178,11 +178,20 @@ impl Log {
 
     /// Another position in the same file, which starts here.
     pub fn fork(&self) -> Self {
+        self.fork_with(self.catalog.clone())
+    }
+
+    /// The same, only for [`Self::read_record`]. A large transaction makes one for each batch, and its map grows with each.
+    pub fn fork_for_records(&self) -> Self {
+        self.fork_with(self.catalog.only_salts())
+    }
+
+    fn fork_with(&self, catalog: Catalog) -> Self {
         Self {
             disk: self.disk.clone(),
             file: self.file.clone(),
             cipher: self.cipher.clone(),
-            catalog: self.catalog.clone(),
+            catalog,
             sealer: None,
             ..*self
         }

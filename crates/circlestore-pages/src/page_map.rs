@@ -102,6 +102,14 @@ impl Catalog {
         self.databases.iter().map(|(number, map)| (*number, map))
     }
 
+    /// One that is enough to open records.
+    pub fn only_salts(&self) -> Self {
+        Self {
+            salts: self.salts.clone(),
+            ..Self::default()
+        }
+    }
+
     pub fn salt_at(&self, offset: u64) -> Option<&RunSalt> {
         let later = self.salts.partition_point(|(start, _)| *start <= offset);
         Some(&self.salts[later.checked_sub(1)?].1)

@@ -119,8 +119,9 @@ impl Versions {
 
     /// The same on other cores, from the versions as they are now. Nothing may be appended to the database meanwhile.
     pub fn start_preparing(&self, batch: Batch, pages: Arc<Pages>) -> Preparation {
-        let state = (self.log.fork(), self.cache.clone(), self.similar.clone());
-        Preparation::start(state, self.settings, batch, pages)
+        let (log, before) = (self.log.fork_for_records(), self.before(&batch, &pages));
+        let state = (log, self.cache.clone(), self.similar.clone());
+        Preparation::start(state, before, self.settings, batch, pages)
     }
 
     /// The caller holds the append lock, and has followed the log to its end.
@@ -159,9 +160,17 @@ impl Versions {
         self.append(prepared, pages)
     }
 
+    /// The version that each page has just before the batch.
+    fn before(&self, batch: &Batch, pages: &Pages) -> Vec<Location> {
+        let map = self.log.catalog().database(batch.database).ok();
+        let before = |&number| map.map_or(Location::ZEROS, |map| map.before(batch, number));
+        pages.keys().map(before).collect()
+    }
+
     fn prepare_as(&mut self, batch: Batch, pages: &Pages, is_base: bool) -> Result<Prepared> {
         let encoding = Encoding {
             log: &self.log,
+            before: &self.before(&batch, pages),
             cache: &self.cache,
             similar: &self.similar,
             settings: self.settings,

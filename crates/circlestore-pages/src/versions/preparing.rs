@@ -34,6 +34,8 @@ pub type Pages = BTreeMap<u32, Box<Page>>;
 /// What the records are made from, beside the pages.
 pub(super) struct Encoding<'a> {
     pub log: &'a Log,
+    /// The version that each page has just before the batch.
+    pub before: &'a [Location],
     pub cache: &'a VersionCache,
     pub similar: &'a SimilarPages,
     pub settings: Settings,
@@ -42,10 +44,8 @@ pub(super) struct Encoding<'a> {
 
 impl Encoding<'_> {
     pub fn prepare(&self, workers: &mut Workers, batch: Batch, pages: &Pages) -> Result<Prepared> {
-        let map = self.log.catalog().database(batch.database).ok();
-        let before = |number| map.map_or(Location::ZEROS, |map| map.before(&batch, number));
-        let changes: Vec<_> = (pages.iter())
-            .map(|(&number, page)| (number, before(number), &**page))
+        let changes: Vec<_> = (pages.iter().zip(self.before))
+            .map(|((&number, page), &before)| (number, before, &**page))
             .collect();
         let encoder = Encoder {
             rebuilder: Rebuilder::new(self.log, self.cache),
@@ -90,6 +90,7 @@ pub struct Preparation {
 impl Preparation {
     pub(super) fn start(
         (log, cache, similar): (Log, VersionCache, SimilarPages),
+        before: Vec<Location>,
         settings: Settings,
         batch: Batch,
         pages: Arc<Pages>,
@@ -99,6 +100,7 @@ impl Preparation {
         let work = Arc::new(move || {
             let encoding = Encoding {
                 log: &log,
+                before: &before,
                 cache: &cache,
                 similar: &similar,
                 settings,
