@@ -16,7 +16,7 @@ use circlestore_protocol::{CircleId, DeviceId, OtherCopies, Position, Rosters, m
 
 use crate::{
     Device, Result,
-    storage::Item,
+    storage::{Database, Item},
     sync::{
         audiences::circles,
         batch::Batch,
@@ -38,6 +38,11 @@ pub(in crate::sync) fn fetch(
     guard_failed_at: Position,
     now_ms: u64,
 ) -> Result<()> {
+    // Each step of a first install comes by here, and a supervisor has thousands of circles loading.
+    let has_nothing_queued = |it: &mut Database| Ok(it.outbox().items().is_empty());
+    if sync_state.loading.is_empty() || device.lock().read(has_nothing_queued)? {
+        return Ok(());
+    }
     let hidden = (sync_state.loads()).filter(|(circle, _, load)| {
         load.missing.is_some() || sync_state.is_stuck((*circle).into())
     });
