@@ -111,6 +111,8 @@ pub struct Fleet {
     shards: usize,
     seconds: Figure,
     build_seconds: Figure,
+    median_install_seconds: Figure,
+    /// That of the admin's device, which replays the log: she may vouch for the keeper's checkpoint, and nobody has yet.
     longest_install_seconds: Figure,
     cores: Figure,
     /// The largest share of its cores that any one shard used.
@@ -164,17 +166,14 @@ impl Fleet {
         for shard in &conditions.shards {
             thread_delays.absorb(&shard.thread_delays);
         }
+        let mut installs = conditions.install_seconds.clone();
+        installs.sort_by(f64::total_cmp);
         Self {
             shards: conditions.shards.len(),
             seconds: Figure(seconds),
             build_seconds: Figure(conditions.build_seconds),
-            longest_install_seconds: Figure(
-                conditions
-                    .install_seconds
-                    .iter()
-                    .copied()
-                    .fold(0.0, f64::max),
-            ),
+            median_install_seconds: Figure(installs.get(installs.len() / 2).map_or(0.0, |it| *it)),
+            longest_install_seconds: Figure(installs.last().map_or(0.0, |it| *it)),
             cores: Figure(
                 conditions
                     .shards
