@@ -110,6 +110,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [On whose word a relay trims](trusting-checkpoints.md) | partly replaced by [vouching](vouching.md) |
 | [One way to load](staging-copy.md) | current |
 | [A staging copy that follows the log](following-copies.md) | current |
+| [What a large store costs a small circle](large-stores-and-small-circles.md) | current |
 | [Editing indexes in their own order](ordered-indexes.md) | current |
 | [A jump that the app does not wait for](long-jumps.md) | replaced by [staging-copy](staging-copy.md) |
 | [Showing a loaded circle](showing-a-circle.md) | replaced by [staging-copy](staging-copy.md) |
@@ -125,7 +126,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Circles catch up from checkpoints](shortcuts.md) | current |
 | [A load as stages](load-stages.md) | current |
 | [A migration in a staging copy](migrations-in-a-copy.md) | current |
-| [Statistics for the indexes on references](reference-statistics.md) | not built |
+| [Statistics for the indexes on references](reference-statistics.md) | current |
 | [Last month's app](last-months-app.md) | current |
 | [Tighter checkpoints](tighter-checkpoints.md) | current |
 | [Where a large load's time goes](large-loads.md) | current |

@@ -33,6 +33,8 @@ A large table that holds both store and circle rows gets no such saving, and is 
 Two more places held the text: the outbox's record of the device's own applied writes, and the WAL, which is now
 checkpointed and truncated last. The list of tables still owed is committed with the purge, so a crash only delays it.
 
+The rewrite has since given way to [zeroing the pages' unused bytes](large-stores-and-small-circles.md).
+
 ## What the simulation's thief found
 
 The tests above staged one purge each. The simulation now reads a disk's raw bytes after every purge, and at once found

@@ -1,15 +1,16 @@
 # Statistics for the indexes on references
 
 **Problem.** The library indexes every reference, and SQLite takes an index without statistics to have ten rows for each value. An imported app that lists an account's newest 20 messages by its own index on the
-time then sorts all 200,000 of that account: 40 ms for 0.1. **It is not fixed.**
+time then sorts all 200,000 of that account: 40 ms for 0.1.
 
 | option | why not |
 | --- | --- |
 | `ANALYZE` on each device | Plans decide what a migration costs, and so its verdict. Devices hold different circles, so they would disagree. |
 | One pessimistic figure for all references | Most references are selective, and apps rely on their indexes. |
-| A pragma in the first schema for references with few values, which the import finds. [The patch](reference-statistics.patch) has it, with its test, which fails. | No figure serves both the app and the fold. |
+| A pragma in the first schema for references with few values, which the import finds. | No figure serves both the app and the fold. |
+| **That pragma with the largest figure, and a hint in the fold's searches** (chosen) | It knows nothing of a reference that comes to have few values later. An index of the app's own on that column ends its effect. |
 
-The last was tried with the bundled SQLite 3.54, for a table of a million rows in `sqlite_stat1`:
+The pragma alone was tried with the bundled SQLite 3.54, for a table of a million rows in `sqlite_stat1`:
 
 | rows for each value | the app's query | the fold's search for a deleted parent's children |
 | --- | --- | --- |
@@ -19,6 +20,9 @@ The last was tried with the bundled SQLite 3.54, for a table of a million rows i
 | 1,000,000 | uses the app's index | scans the table |
 
 A scan for each deleted parent is far worse than the problem. With `likelihood(…, 0.00001)` around its condition, the fold's search used the index at every figure.
-So what is left is to state a million, and to give that hint to every statement of the library's that searches by such a reference. Other references must keep their plans, so the schema's model needs a flag.
+So the pragma states a million, and the fold's two searches have that hint.
+
+I had expected to need a flag in the schema's model, so that other references keep their plans. But ten rows in a million is what SQLite assumes anyway, so every reference of one column gets the hint. Only migrations' own statements
+are charged by their steps, so no verdict depends on it. References of several columns get neither the pragma nor the hint.
 
 **A wrong guess** was that 250,000 would do. It does in SQLite 3.40.

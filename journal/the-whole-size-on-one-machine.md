@@ -36,4 +36,4 @@ One run of the same command, on another such machine, had no violation. The gene
 | a full device loads a circle: p50; p99 | 0.18 s; 13 s | 0.16 s; **35 s** |
 | the slowest first install | 158 s | 165 s |
 
-The target for the first is 0.1 s. The slowest loads of a circle have got slower, which was not traced.
+The target for the first is 0.1 s. The slowest loads of a circle have got slower. They and the slowest install [have since been traced](large-stores-and-small-circles.md).

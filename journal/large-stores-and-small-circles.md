@@ -1,0 +1,62 @@
+# What a large store costs a small circle
+
+**Problem.** In [`churn` at 2 million rows](the-whole-size-on-one-machine.md), a full device's slowest load of a circle took 35 s where the median took 0.16. Visible p99 was 0.74 s, and the slowest first install took 165 s.
+
+Unless they say otherwise, the figures come from single runs without link-time optimisation, at a load of 60 to 160 on 32 cores. Trust the bytes, and the processor times roughly.
+
+## The slowest load waited behind a purge
+
+`churn` with three full devices showed it again, at 96 s. Two of them kept making copies of their 780 MB files, one for each circle that they left. Three things added up.
+
+1. **A purge wrote `task` again.** That table holds circles' rows and 38,000 of the store's. Up to 48,000 rows this ran in place, and held up the app and the fold. That is the likely cause of the 0.74 s.
+2. **Beyond that it copied the whole database,** so as not to hold up the app. A circle that is joined meanwhile waits for the copy, since there is only one.
+3. **Each commit of that copy hashed the whole reference history,** which has the birth of every visit. A copy commits each of its first 16 steps, and each table's scrub is a step.
+   The hash lets a load that resumes find damage. A large join, a migration and a first install paid it too, in a folder with no key.
+
+The floor for a purge is to read the pages of the tables concerned, and to write those that have a trace.
+
+| option | why not |
+| --- | --- |
+| Let a join give up a copy that only scrubs. | It wastes more copies, and does nothing for the stall in place. |
+| Keep the store's rows of such a table apart. | The app's SQL needs one table. |
+| Zero the unused bytes of every page as it is written. | SQLite has summed a frame of its log before a VFS sees it. Four VFSs would need it, and older files would still need a scrub. |
+| Zero them in the file, behind SQLite. | Its cache would write the traces back, and a torn write would break a page's checksum. |
+| **Zero them through `sqlite_dbpage`, in the pages that `dbstat` lists** (chosen). | It needs a flag for SQLite's build, which a crate cannot pass on. A Rust app that leaves it out keeps the rewrite. |
+
+Only the last was built. A sweep in many short transactions would be unsound: between two, SQLite can move a page that has a trace to a place that has been swept.
+
+The reference history is a hash chain, so a commit now hashes only its head. A load that resumes follows the chain once. That finds the same damage.
+
+## The slowest install was a replay
+
+It was the admin's. She may vouch for the store's only checkpoint and nobody has yet, so her device [replays the log](lone-keeper.md). That takes as long as it took the keeper: 165 s beside 171. The fleet now reports the median too.
+
+| first install of 2 million rows | processor time of the syncing thread |
+| --- | --- |
+| a nurse, with no key | 21 s |
+| a supervisor in 2,000 circles, with no key | 26 s |
+| a nurse, with a key (`./run phone`) | 25 s. It took 51 s in all, beside 35 for a bare download and 52 for plain SQLite. |
+
+The 40 s of 064a63d9 was for the realistic rows, which download in half the time. That commit was not run again at this size.
+
+The profiles are flat. `memmove` has 6 to 8%, the allocator about 13% in all, and nothing else over 6%. Three items grew faster than the rows, and are gone. Each share is by `perf`, from before.
+
+| item | share of that thread |
+| --- | --- |
+| Each step went through all the circles that were loading, for queued writes that might wait for them. | 7% for the supervisor |
+| Each batch of 256 pages copied the page file's map of uncommitted pages, and dropped it. | 2%, and the allocator's part |
+| The hash of the reference history, as above. It exists only for the install's last commits. | not told apart from other hashing |
+
+## What was profiled, and left
+
+- **A replay of 2 million rows** reads 20 kB and writes 11 kB for each row, since two indexes of 100 MB get their entries at random. Moving and summing pages is about a third of its time. Only a load can sort them first.
+- **A night** of 45,000 writes spends 49% in getting pages. Rebuilding one from the page file is 31%, of which zstd is 17. Reading ahead on other cores would need the keys of the next records, which only SQLite can turn into pages.
+- **A local commit** writes the same four pages as at 064a63d9, with one sync. It has three more small system calls, for [the mark beside the log](page-checksums.md). No statement is compiled for it.
+- **Applied writes a second** got no change. [The earlier profile](fold-speed.md) stands.
+- **Spanning writes that delete in a circle** still leave the outbox one for each round trip. A guard would have to pass over its author's own writes, and know that none of them has lost in the store. A relay cannot tell that.
+
+## What is left
+
+- A circle that is joined still waits for a scrub's copy. That now takes 768,000 rows in the tables that circles share, and 48,000 in a folder with a key, whose copy is free. A table with a search index counts in full, as before.
+- An encrypted folder is still merged whole after each purge.
+- A copy's commits still hash the deleted rows and the record of recent changes. Both grow with the retention, and no workload here fills them.
