@@ -25,4 +25,7 @@ So the pragma states a million, and the fold's two searches have that hint.
 I had expected to need a flag in the schema's model, so that other references keep their plans. But ten rows in a million is what SQLite assumes anyway, so every reference of one column gets the hint. Only migrations' own statements
 are charged by their steps, so no verdict depends on it. References of several columns get neither the pragma nor the hint.
 
+**Statistics got lost.** An import, a load and a scrub each drop some indexes and create them again, and SQLite forgets their statistics. The founder of an imported store had none for audience columns either.
+With the pragma, devices could then have charged a migration differently. All three now put the statistics back.
+
 **A wrong guess** was that 250,000 would do. It does in SQLite 3.40.

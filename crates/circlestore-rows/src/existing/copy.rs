@@ -23,6 +23,7 @@ use crate::{
     state::{
         edit::refusal,
         imposters::IMPOSTER,
+        statistics,
         tables::{Tables, read_row, stored_values},
     },
     value::Row,
@@ -58,16 +59,14 @@ impl RowCopy {
             .query_map([], |row| row.try_into())?
             .collect::<Result<_, _>>()?;
         for (table, name, create) in listed {
-            let (table, name) = (catalog.schema().table_named(&table), quote(&name));
-            match (table, create) {
+            match (catalog.schema().table_named(&table), create) {
                 (Some(table), Some(create)) => {
-                    rows.connection()
-                        .execute(&format!("DROP INDEX {name}"), [])?;
+                    let create = statistics::drop_index(rows.connection(), &name, &create)?;
                     indexes.push((table.id, create));
                 }
                 // A primary key's index cannot be dropped, so an imposter goes round it.
                 (Some(table), None) if table.rowid == Rowid::Local => {
-                    indexes.push((table.id, format!("REINDEX {name}")))
+                    indexes.push((table.id, format!("REINDEX {}", quote(&name))))
                 }
                 (Some(_), None) | (None, _) => {}
             }

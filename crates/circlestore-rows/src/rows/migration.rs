@@ -521,7 +521,7 @@ fn recreate_indexes(
         .iter()
         .skip_while(|(name, sql)| change(name, sql) == *sql)
     {
-        let again = format!("DROP INDEX {}; {}", quote(name), change(name, sql));
+        let again = crate::state::statistics::drop_index(connection, name, &change(name, sql))?;
         connection
             .execute_batch(&again)
             .map_err(|error| refusal("an index", error))?;

@@ -14,7 +14,7 @@ use crate::{
     local::search,
     schema::{Table, quote},
     state::{
-        deletions, digest, feed,
+        deletions, digest, feed, statistics,
         tables::{in_audience, stored_columns},
         versions,
     },
@@ -198,7 +198,7 @@ impl Rows {
         rewritten
     }
 
-    /// Returns the statement that creates it. Indexes must come back in the order that they had, since
+    /// Returns the statements that create it. Indexes must come back in the order that they had, since
     /// that decides which of two broken rules SQLite reports.
     pub(crate) fn drop_last_index(&mut self, table: &Table) -> Result<Option<String>> {
         self.note_schema_change();
@@ -209,8 +209,7 @@ impl Rows {
         let Some((name, create)): Option<(String, String)> = last.optional()? else {
             return Ok(None);
         };
-        connection.execute(&format!("DROP INDEX {}", quote(&name)), [])?;
-        Ok(Some(create))
+        statistics::drop_index(connection, &name, &create).map(Some)
     }
 
     /// Runs statements that leave every row as it was.

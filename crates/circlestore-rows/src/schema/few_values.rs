@@ -38,13 +38,14 @@ pub(crate) fn as_selective(condition: &str) -> String {
 }
 
 /// The statements that tell SQLite's planner that such an index selects every row. Any smaller share still has it preferred
-/// for some widths of table. The app's queries are then planned as if it were not there.
+/// for some widths of table. The app's queries are then planned as if it were not there. The number of rows is SQLite's own guess
+/// for any table, so no other estimate changes.
 pub(super) fn statistics(draft: &DeclaredSchema) -> impl Iterator<Item = String> {
     draft.few_values.iter().filter_map(|&(serial, column)| {
         let table = &draft.tables.iter().find(|it| it.serial == serial)?.table;
         let (name, place) = (table.name.replace('\'', "''"), table.place_of(column)?);
         Some(format!(
-            "INSERT INTO sqlite_stat1 SELECT '{name}', list.name, '1000000 1000000' \
+            "INSERT INTO sqlite_stat1 SELECT '{name}', list.name, '1048576 1048576' \
              FROM pragma_index_list('{name}') AS list, pragma_index_info(list.name) AS term \
              WHERE list.name GLOB 'circlestore_lookup_*' AND term.cid = {place} \
              AND (SELECT count(*) FROM pragma_index_info(list.name)) = 1 \

@@ -39,6 +39,7 @@ pub(crate) mod retired_keys;
 pub(crate) mod sequences;
 pub(crate) mod settled;
 pub(crate) mod statements;
+pub(crate) mod statistics;
 pub(crate) mod step_limit;
 pub(crate) mod tables;
 pub(crate) mod value_lifetimes;

@@ -3,6 +3,8 @@
 
 use std::ptr;
 
+use circlestore_protocol::Audience;
+use circlestore_rows::ImportMode;
 use rusqlite::ffi;
 
 use crate::{checkpoints::series, device::Device};
@@ -43,4 +45,25 @@ fn deleting_a_parent_without_children_reads_none_of_the_others_children() {
     rows_scanned(&device);
     device.write("DELETE FROM account WHERE id = 2");
     assert!(rows_scanned(&device) < 100);
+}
+
+#[test]
+fn a_device_that_builds_its_indexes_again_in_a_load_has_the_same_statistics() {
+    // A load cannot keep up a partial index by itself, so it drops that and all the later ones.
+    let schema = format!("{MESSAGES} CREATE INDEX unsent ON message (id) WHERE sent IS NULL");
+    let mut keeper = Device::new(&schema, &[]);
+    keeper.write(&format!(
+        "INSERT INTO account VALUES (1); {} INSERT INTO message SELECT i, 1, i FROM series",
+        series(1500)
+    ));
+    let mut device = Device::blank(&[]);
+    let load_plan = keeper.publish(Audience::Store, None);
+    device.load(&load_plan, ImportMode::Install).unwrap();
+    let statistics = |it: &Device| -> String {
+        let select = "SELECT group_concat(idx || stat ORDER BY idx) FROM sqlite_stat1";
+        (it.rows.connection().query_one(select, [], |row| row.get(0))).unwrap()
+    };
+    assert_eq!(statistics(&device), statistics(&keeper));
+    let plan = "EXPLAIN QUERY PLAN SELECT id FROM message WHERE account = 1 ORDER BY sent LIMIT 20";
+    assert_eq!(device.read(plan), keeper.read(plan));
 }
