@@ -8,7 +8,7 @@ use crate::{
     format::frame::{Batch, Change, Durability},
     log::{Log, Reach, discard_next},
     page_map::{Copied, Location, MergeProgress},
-    versions::Versions,
+    versions::{Pages, Versions},
 };
 
 /// Writers are kept out only once so few pages are left to copy. The limit rises by as much again
@@ -246,18 +246,15 @@ impl Merge {
             .take(self.file.settings.buffered_pages.max(1))
             .map(|page| (*page, map.committed(*page)))
             .collect();
-        let locations: Vec<_> = versions.iter().map(|(_, location)| *location).collect();
-        let read = match self.source.read_all(&locations) {
-            Ok(read) => read,
-            Err(error) => {
-                // Its frame may have been taken back, so another try needs a new snapshot.
-                self.remaining.clear();
-                return Err(error);
-            }
-        };
-        let pages: BTreeMap<_, _> = (versions.iter().zip(read))
-            .map(|((page, _), version)| (*page, Box::new(version.bytes)))
-            .collect();
+        let (compressed, pages) =
+            match read_batch(&mut self.source, &self.target, *number, &versions) {
+                Ok(read) => read,
+                Err(error) => {
+                    // Its frame may have been taken back, so another try needs a new snapshot.
+                    self.remaining.clear();
+                    return Err(error);
+                }
+            };
         // Nobody reads the target yet, so each batch can be a commit.
         let batch = Batch {
             database: *number,
@@ -266,7 +263,13 @@ impl Merge {
             size,
             commit: Some(Durability::Recomputable),
         };
-        self.target.append_to_base(batch, &pages)?;
+        let is_all_compressed = pages.is_empty() && !compressed.is_empty();
+        if !compressed.is_empty() {
+            self.target.append_compressed(batch, compressed)?;
+        }
+        if !is_all_compressed {
+            self.target.append_to_base(batch, &pages)?;
+        }
         let copied = self.copied.entry(*number).or_default();
         copied.resize(page_count, None);
         for (page, location) in &versions {
@@ -314,6 +317,34 @@ impl Merge {
         self.progress = Progress::Unsaved;
         Ok(())
     }
+}
+
+/// Returns the records that can be copied as they are, and the other pages. Most pages have not changed since the last
+/// merge or load compressed them, and compressing them again would be most of the work.
+fn read_batch(
+    source: &mut Versions,
+    target: &Versions,
+    database: u64,
+    versions: &[(u32, Location)],
+) -> Result<(BTreeMap<u32, Vec<u8>>, Pages)> {
+    let (mut compressed, mut numbers, mut locations) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let map = target.log.catalog().database(database).ok();
+    for &(page, location) in versions {
+        // Where the target has an earlier version, a difference from that may be shorter.
+        if map.is_none_or(|it| it.committed(page) == Location::ZEROS)
+            && let Some(record) = source.read_if_compressed(location)?
+        {
+            compressed.insert(page, record);
+        } else {
+            numbers.push(page);
+            locations.push(location);
+        }
+    }
+    let rebuilt = source.read_all(&locations)?.into_iter();
+    let pages = numbers
+        .into_iter()
+        .zip(rebuilt.map(|it| Box::new(it.bytes)));
+    Ok((compressed, pages.collect()))
 }
 
 impl Drop for Merge {

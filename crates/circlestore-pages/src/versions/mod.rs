@@ -8,13 +8,13 @@ mod preparing;
 mod rebuilding;
 mod workers;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use self::{
     cache::VersionCache,
     known::KnownVersions,
     preparing::Encoding,
-    rebuilding::{Lineage, Rebuilder},
+    rebuilding::{Kind, Lineage, Rebuilder},
     workers::Workers,
 };
 pub use self::{
@@ -23,7 +23,10 @@ pub use self::{
 };
 use crate::{
     Page, Result, Settings,
-    format::frame::{Batch, Change},
+    format::{
+        cipher::TAG_SIZE,
+        frame::{Batch, Change},
+    },
     log::Log,
     page_map::Location,
     similar::SimilarPages,
@@ -98,6 +101,30 @@ impl Versions {
     pub fn read_all(&mut self, locations: &[Location]) -> Result<Vec<Arc<Version>>> {
         let rebuilder = Rebuilder::new(&self.log, &self.cache);
         (self.workers).map(locations, |zstd, location| rebuilder.read(zstd, *location))
+    }
+
+    /// The record at this location, if it is a whole page that has been compressed. It means the same in any file.
+    pub fn read_if_compressed(&self, location: Location) -> Result<Option<Vec<u8>>> {
+        if location == Location::ZEROS {
+            return Ok(None);
+        }
+        let mut record = Vec::new();
+        self.log.read_record(location, &mut record)?;
+        Ok(matches!(postcard::from_bytes(&record), Ok(Kind::Compressed)).then_some(record))
+    }
+
+    /// Appends such records, by their pages' numbers.
+    pub fn append_compressed(
+        &mut self,
+        batch: Batch,
+        records: BTreeMap<u32, Vec<u8>>,
+    ) -> Result<()> {
+        let sizes = (records.iter()).map(|(number, it)| (*number, (it.len() + TAG_SIZE) as u16));
+        let change = Change::Pages(batch, sizes.collect());
+        (self
+            .log
+            .append(change, &Vec::from_iter(records.into_values())))
+        .map(drop)
     }
 
     /// Notes that this version is about to change, and that its cells may turn up in other pages.
