@@ -27,6 +27,8 @@ Only the last was built. A sweep in many short transactions would be unsound: be
 
 The reference history is a hash chain, so a commit now hashes only its head. A load that resumes follows the chain once. That finds the same damage.
 
+With a key, a purge ends with a merge, which decompressed every page and compressed it again. A page whose newest record is a compressed one is now only decrypted and sealed anew.
+
 ## The slowest install was a replay
 
 It was the admin's. She may vouch for the store's only checkpoint and nobody has yet, so her device [replays the log](lone-keeper.md). That takes as long as it took the keeper: 165 s beside 171. The fleet now reports the median too.
@@ -37,7 +39,8 @@ It was the admin's. She may vouch for the store's only checkpoint and nobody has
 | a supervisor in 2,000 circles, with no key | 26 s |
 | a nurse, with a key (`./run phone`) | 25 s. It took 51 s in all, beside 35 for a bare download and 52 for plain SQLite. |
 
-The 40 s of 064a63d9 was for the realistic rows, which download in half the time. That commit was not run again at this size.
+The 40 s of 064a63d9 was for rows whose download took 19 s. On the same 2 million imported rows (`workloads/leave_and_join.py`), that commit took 18.4 s of processor time without a key and 24.3 with one. 9d8351e6 took 18.4 and 26.0.
+So the load has hardly changed.
 
 The profiles are flat. `memmove` has 6 to 8%, the allocator about 13% in all, and nothing else over 6%. Three items grew faster than the rows, and are gone. Each share is by `perf`, from before.
 
@@ -49,7 +52,7 @@ The profiles are flat. `memmove` has 6 to 8%, the allocator about 13% in all, an
 
 ## What was profiled, and left
 
-- **A replay of 2 million rows** reads 20 kB and writes 11 kB for each row, since two indexes of 100 MB get their entries at random. Moving and summing pages is about a third of its time. Only a load can sort them first.
+- **A replay of 2 million rows** reads about 20 kB and writes 11 for each row in its first third, since two indexes of 100 MB get their entries at random. Moving and summing pages is about a third of its time. Only a load can sort them first.
 - **A night** of 45,000 writes spends 49% in getting pages. Rebuilding one from the page file is 31%, of which zstd is 17. Reading ahead on other cores would need the keys of the next records, which only SQLite can turn into pages.
 - **A local commit** writes the same four pages as at 064a63d9, with one sync. It has three more small system calls, for [the mark beside the log](page-checksums.md). No statement is compiled for it.
 - **Applied writes a second** got no change. [The earlier profile](fold-speed.md) stands.

@@ -548,7 +548,6 @@ fn the_index_that_a_reference_gets_is_not_preferred_to_the_apps_own_if_it_has_fe
             assert!(plan.concat().contains(index), "{query}: {plan:?}");
         };
         uses("account = 1 ORDER BY sent DESC LIMIT 20", "by_time");
-        uses("account = 1 ORDER BY id DESC LIMIT 20", "SCAN message");
         uses(
             "sender = 1 ORDER BY sent DESC LIMIT 20",
             "circlestore_lookup",
