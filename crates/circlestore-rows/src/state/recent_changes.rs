@@ -205,6 +205,25 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_compaction_keeps_the_last_replacement_of_each_value_apart_from_the_rows() {
+        let connection = Connection::open_in_memory().unwrap();
+        (connection.execute_batch(include_str!("system_tables.sql"))).unwrap();
+        let entry = |value: u8, stamp: u8| [&[value; 4][..], &[stamp; 8]].concat();
+        for (position, hashes) in [
+            (-5, [entry(1, 4), entry(2, 5)].concat()),
+            (-7, [entry(1, 6), entry(1, 7)].concat()),
+            (7, vec![1; 4]),
+        ] {
+            append(&connection, (Audience::Store, position), Some(&hashes), 0).unwrap();
+        }
+        compact(&connection).unwrap();
+        let values = replaced_after(&connection, Audience::Store, Position::START).unwrap();
+        assert_eq!(values, [entry(2, 5), entry(1, 7)].concat());
+        let rows = after(&connection, Audience::Store, Position::START).unwrap();
+        assert_eq!(rows, Some([[1; 4]].into()));
+    }
+
+    #[test]
     fn busy_rows_do_not_make_the_journal_grow_and_a_quiet_one_stays_for_the_retention() {
         let connection = Connection::open_in_memory().unwrap();
         (connection.execute_batch(include_str!("system_tables.sql"))).unwrap();
