@@ -33,8 +33,9 @@ The outcomes of its writes, the directory, and purges. Each is a comparison with
 ## Decisions
 
 - **A handle that names no schema gets the newest, and leaves the old copy alone** until it writes. Otherwise a scheduled `sync`, or an operator's `status`, would strand the app.
-- **A migration that does more than add always raises a store's number,** by one unless it states a higher one. The author's device appends the pragma, so earlier histories keep their meaning.
+- **A migration that does more than add always raises a store's number,** by one if it states none. The author's device appends the pragma, so earlier histories keep their meaning.
   The first design refused such a migration. That stopped an ORM's, which state no number and had worked in format 8. A forgotten line now makes apps `UpdateNeeded` until their next release, while their writes are still saved.
+  The second design also replaced a stated number that was too low. An independent attack ran one file twice, and converted miles twice, so such a migration is refused.
 - **The feed, queries of archives and exports fail as `UpdateNeeded`** for an old app. They read the newest schema, and at first gave it metres for miles.
   Conflicts and deletions still do. Failing there would hide the app's failed work, and a NULL `content` breaks the SDKs' types.
 - **Drops and deletes do not reach the old copy.** The app still reads the dropped column, so erasing it gives a wrong NULL or stops the app. Giving the copy up after the retention would stop it too.

@@ -110,6 +110,11 @@ impl Problem {
                 "it would seem to apply, and change nothing",
                 "check that this is the right file, and that it has been saved",
             ),
+            Self::NeedsHigherVersion(current) => unsupported(
+                &format!("this migration needs a user_version above {current}"),
+                "apps that name their schema go by that number, and would misread the rows",
+                "if it has not applied already, state the next number, or none",
+            ),
             Self::NeverCommitted => unsupported(
                 "this transaction is never committed",
                 "the file may be cut short, and SQLite would keep none of it",

@@ -33,6 +33,8 @@ pub(super) enum Problem {
     Unreadable,
     NoStatement,
     NeverCommitted,
+    /// The schema's `user_version` so far.
+    NeedsHigherVersion(u32),
     CommentRunsOn,
     UnusualSpace,
     /// The message of SQLite or of the parser.

@@ -167,7 +167,7 @@ fn an_old_app_on_a_device_that_has_migrated_already_is_refused_by_name() {
 }
 
 #[test]
-fn a_conversion_that_states_no_higher_number_takes_the_next_and_misleads_no_app() {
+fn a_conversion_that_states_no_number_takes_the_next_and_misleads_no_app() {
     let (agency, ben) = agency_and_app();
     migrate(&agency, "UPDATE trip SET miles = miles * 1609");
     assert_eq!(values(&agency.ada, "PRAGMA user_version"), [8.into()]);
@@ -177,8 +177,12 @@ fn a_conversion_that_states_no_higher_number_takes_the_next_and_misleads_no_app(
     sync(&agency.ada);
     assert_eq!(values(&agency.ada, "SELECT miles FROM trip"), [3218.into()]);
 
+    let taken = agency
+        .ada
+        .migrate("UPDATE trip SET miles = miles * 100; PRAGMA user_version = 8");
+    assert_eq!(taken.unwrap_err().name(), "UnsupportedSchema");
     for ddl in [
-        "UPDATE trip SET miles = miles * 100; PRAGMA user_version = 8",
+        "UPDATE trip SET miles = miles * 100",
         "CREATE INDEX by_miles ON trip (miles)",
         "BEGIN; ALTER TABLE trip RENAME miles TO length; COMMIT",
     ] {

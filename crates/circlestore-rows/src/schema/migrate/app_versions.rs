@@ -5,7 +5,12 @@ use std::borrow::Cow;
 use circlestore_protocol::Position;
 use sqlite3_parser::lexer::sql::TokenType::*;
 
-use crate::schema::parse::{head::StatementHead, source::SchemaSource, statement::Statement};
+use crate::schema::{
+    SchemaErrors,
+    parse::{head::StatementHead, source::SchemaSource, statement::Statement},
+    problem::Problem,
+    report::ProblemReport,
+};
 
 /// What a schema's migrations say of its version.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -35,15 +40,20 @@ impl SchemaVersions {
 
     /// A migration as it must follow the number `current`. Once a schema has one, it never falls, and it rises with each
     /// migration that does more than add. An ORM's statements state none, so this adds the number where it is missing.
-    pub fn numbered(current: u32, ddl: &str) -> Cow<'_, str> {
+    pub fn numbered(current: u32, ddl: &str) -> Result<Cow<'_, str>, SchemaErrors> {
         let source = SchemaSource::new(ddl);
         let stated = source.statements().into_iter().rev().find_map(stated_by);
         let converts = !only_adds(&source.definitions(Position::START.next()));
         let least = current.saturating_add(u32::from(converts));
-        match current > 0 && stated.unwrap_or(current) < least {
-            true => format!("{ddl}\n;PRAGMA user_version = {least};").into(),
-            false => ddl.into(),
+        let mut report = ProblemReport::default();
+        match stated {
+            _ if current == 0 => {}
+            None if converts => return Ok(format!("{ddl}\n;PRAGMA user_version = {least};").into()),
+            // It may have applied already. Or apps name its number, and would be shown another migration's rows.
+            Some(stated) if stated < least => report.add(0, Problem::NeedsHigherVersion(current)),
+            Some(_) | None => {}
         }
+        report.conclude(ddl).map(|()| ddl.into())
     }
 
     /// Whether this text is `PRAGMA user_version`, and nothing else.
@@ -137,15 +147,20 @@ mod tests {
     #[test]
     fn a_number_never_falls_and_rises_with_a_migration_that_does_more_than_add() {
         for (current, ddl, next) in [
-            (0, "DROP TABLE trip", 0),
-            (8, "DROP TABLE trip -- unused", 9),
-            (8, "DROP TABLE trip; PRAGMA user_version = 8", 9),
-            (8, "DROP TABLE trip; PRAGMA user_version = 20", 20),
-            (8, "CREATE INDEX by_van ON trip (van)", 8),
-            (8, "PRAGMA user_version = 7", 8),
+            (0, "DROP TABLE trip", Some(0)),
+            (8, "DROP TABLE trip -- unused", Some(9)),
+            (8, "DROP TABLE trip; PRAGMA user_version = 8", None),
+            (8, "DROP TABLE trip; PRAGMA user_version = 20", Some(20)),
+            (8, "CREATE INDEX by_van ON trip (van)", Some(8)),
+            (8, "PRAGMA user_version = 7", None),
         ] {
-            let after = SchemaVersions::default().after(&SchemaVersions::numbered(current, ddl));
-            assert_eq!(after.current.unwrap_or(current), next, "{ddl}");
+            let stated = |it: Cow<'_, str>| SchemaVersions::default().after(&it).current;
+            let numbered = SchemaVersions::numbered(current, ddl).ok();
+            assert_eq!(
+                numbered.map(|it| stated(it).unwrap_or(current)),
+                next,
+                "{ddl}"
+            );
         }
     }
 }

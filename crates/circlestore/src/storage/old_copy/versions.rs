@@ -64,7 +64,7 @@ pub(crate) fn numbered<'a>(
         Some(current) => current,
         None => user_version(database, database)?,
     };
-    Ok(SchemaVersions::numbered(current, ddl))
+    Ok(SchemaVersions::numbered(current, ddl)?)
 }
 
 /// What `PRAGMA user_version` gives an app whose statements run in `shown`.

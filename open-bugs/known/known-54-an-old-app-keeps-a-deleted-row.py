@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A column is dropped, and a row is deleted and forgotten. Both stay on a device whose app is too old for the migration.
+"""A row is deleted after a migration, and forgotten. It stays on a device whose app is too old for the migration.
 
 --control: the app is updated.
 """
@@ -14,7 +14,7 @@ SCHEMA = "PRAGMA user_version = 1; CREATE TABLE patient (id TEXT PRIMARY KEY, na
 
 with Store("ben", schema=SCHEMA, flags=["--retention", "1s"]) as store:
     ada, ben = store.ada, store.ben
-    ada.write("INSERT INTO patient VALUES ('p', 'Rosa', 'door code 4711'), ('q', 'Deleted Dora', NULL)")
+    ada.write("INSERT INTO patient VALUES ('p', 'Rosa', NULL), ('q', 'Deleted Dora', NULL)")
     ada.sync()
     ben.run("--schema", 1, "sync")
     ada.migrate("ALTER TABLE patient DROP COLUMN code; PRAGMA user_version = 2")
@@ -27,5 +27,5 @@ with Store("ben", schema=SCHEMA, flags=["--retention", "1s"]) as store:
         ben.attempt("--schema", 1, "sync")
     ben.attempt("--schema", 2 if CONTROL else 1, "sync")
     shown = str(ben.run("--schema", 2 if CONTROL else 1, "sql", "SELECT * FROM patient"))
-    kept = [it for it in ["door code 4711", "Deleted Dora"] if it in shown]
-    conclude(not kept, f"the device still has {kept}")
+    is_kept = "Deleted Dora" in shown
+    conclude(not is_kept, f"the deleted row is {'still on' if is_kept else 'gone from'} the device")
