@@ -539,7 +539,7 @@ fn the_index_that_a_reference_gets_is_not_preferred_to_the_apps_own_if_it_has_fe
     ben.ok(&["join", &ada.field(&["invite", "ben"], "code")]);
     let rename = site.file("m.sql", "ALTER TABLE \"it's.a message\" RENAME TO message");
     ada.change(&["migrate", &rename]);
-    Device::spread(&[&ada, &ben]);
+    ben.sync();
     for device in [&ada, &ben] {
         let uses = |query: &str, index: &str| {
             let plan = device.rows(&format!(
