@@ -353,6 +353,10 @@ impl Light {
 
     fn opening_behind(&self, entry: &Entry) -> Option<(Audience, Submission)> {
         let (audience, rosters) = (entry.roster()?.audience, self.shared.rosters.borrow());
+        // The shared rosters can be ahead of this device's keys, which a real device's never are. An
+        // opening that left out the newest key would break the back chain.
+        let newest = rosters.epochs(audience)?.newest()?;
+        self.keyring.get(audience, newest)?;
         let new_id = || WriteId(rand::random());
         let opening = (self.composer(&rosters)).opening_behind(entry, new_id, &mut rand::rng());
         Some((audience, opening?))
