@@ -33,7 +33,7 @@ Each attack was run against real devices and a real relay. All but the last tabl
 | signs a second migration for a circle table, with a trigger that copies it, and puts it in a checkpoint for a member's new phone, or for any device after a reset | the checkpoint is refused | `an_admin_cannot_read_a_circle_by_a_checkpoint_with_a_second_migration_…` |
 | voids a circle table's migration by a reset, so that its rows fill a later table that has her trigger | the reset is refused | `an_admin_cannot_give_up_a_circle_tables_migration_…` |
 | with a relay, shows a member's new phone a custodian | `RelayTampered` | `a_founder_and_a_relay_cannot_show_a_members_new_phone_a_custodian` |
-| a migration that only some builds of SQLite accept splits the readers | refused by all | `verdicts.test.js` (TypeScript SDK) |
+| a migration that only some builds of SQLite accept splits the readers | refused by all | `accepted-migrations.test.js` (TypeScript SDK) |
 | a trigger deletes a circle's rows | refused | `a_migrations_trigger_cannot_delete_a_circles_rows` |
 | a store table, or a plain column, takes a name that apps write circles' rows to | refused | `a_migration_cannot_put_the_store_behind_a_name_that_apps_write_circles_rows_to` |
 | a view of a circle is replaced, a circle's column is renamed into another's place, or a `NATURAL` join comes to compare one | refused | `what_a_name_shows_of_circles_cannot_be_changed`, `a_circles_column_cannot_be_renamed_into_the_place_of_another`, `a_natural_join_with_circles_rows_is_refused_…` (rows) |

@@ -1,79 +1,13 @@
 /** Chromium and Node have different builds of SQLite. They must reach the same verdicts, and so the same rows. */
 
 import assert from "node:assert/strict";
-import { after, before, test } from "node:test";
+import { test } from "node:test";
 
-import { Relay } from "../../conformance/relay.mjs";
-import { BASE, Generator, migrations, refusedMigrationOfSize } from "./rig/generated.js";
-import { Browser, inNode } from "./rig/platforms.js";
+import { BASE, Generator, refusedMigrationOfSize } from "./rig/generated.js";
+import { migrate, node, onBoth, shareStore, syncBoth, tab } from "./rig/two-builds.js";
 
 const SCHEMAS = 4;
 const SEED = Number(process.env.SEED ?? 1);
-let relay, browser, node, tab;
-
-before(async () => {
-  [relay, browser, node] = await Promise.all([new Relay().start(), Browser.start(), inNode()]);
-  tab = await browser.openTab();
-});
-after(() => Promise.all([browser.close(), node.close()]).finally(() => relay.kill()));
-
-const onBoth = (work, argument) => Promise.all([node, tab].map((place) => place.run(work, argument)));
-
-/** Leaves an admin's `device` of one new store in each place. */
-async function shareStore(schema, [founder, joiner]) {
-  const found = async (context, store) => {
-    await context.device?.close();
-    context.device = await context.sdk.create(context.at(crypto.randomUUID()), store);
-    context.devices.push(context.device);
-    const invitation = await context.device.invite("Bo", { admin: true });
-    await context.device.saved(invitation.id);
-    return invitation.code;
-  };
-  const join = async (context, code) => {
-    await context.device?.close();
-    context.device = await context.sdk.join(context.at(crypto.randomUUID()), code);
-    context.devices.push(context.device);
-  };
-  await joiner.run(join, await founder.run(found, { relays: [relay.url], schema, user: "Ada" }));
-  await syncBoth();
-}
-
-/** The first round sends each one's writes, and the second fetches the other's. */
-async function syncBoth() {
-  for (let round = 0; round < 2; round++) await onBoth(({ device }) => device.sync());
-}
-
-const migrate = async ({ device }, ddl) => {
-  try {
-    return (await device.verdict(await device.migrate(ddl))).error ?? "applied";
-  } catch (error) {
-    return error.name;
-  }
-};
-
-test("a migration that one build accepts applies in the other, and one that it refuses is refused", async () => {
-  const definitions = async ({ device }) => {
-    await device.sync();
-    const names = await device.query("SELECT name FROM sqlite_schema WHERE name NOT LIKE 'circlestore%'");
-    return names.map(({ name }) => name).sort();
-  };
-  const [differences, outcomes] = [[], []];
-  await shareStore(BASE, [node, tab]);
-  for (const ddl of migrations()) {
-    const [author, other] = outcomes.length % 2 ? [node, tab] : [tab, node];
-    const outcome = await author.run(migrate, ddl);
-    outcomes.push(outcome);
-    const [here, there] =
-      outcome === "applied" ? await onBoth(definitions) : [outcome, await other.run(migrate, ddl)];
-    const differs = String(here) !== String(there);
-    if (differs) differences.push(ddl.slice(0, 120));
-    // Every later migration would compile a large definition again.
-    if (differs || (outcome === "applied" && ddl.length > 500)) await shareStore(BASE, [node, tab]);
-  }
-  assert.deepEqual(differences, []);
-  const applied = outcomes.filter((outcome) => outcome === "applied").length;
-  assert.ok(applied > 30 && outcomes.length - applied > 30, `${applied} of ${outcomes.length} applied`);
-});
 
 test("both builds find a statement too large from the same size on", async () => {
   await shareStore(BASE, [node, tab]);

@@ -1,4 +1,4 @@
-//! What only some builds of SQLite have is refused by all. `sdk/typescript/tests/verdicts.test.js`
+//! What only some builds of SQLite have is refused by all. `sdk/typescript/tests/accepted-migrations.test.js`
 //! compares two builds.
 
 use circlestore_protocol::Position;
