@@ -33,11 +33,11 @@ run_half_of_suite() {
   run_suite "$1" --exact "${tests[@]}"
 }
 
-# stage_suites NEEDED GREP-ARGUMENT...: makes a stage of each suite that matches and has none yet.
+# stage_suites NEEDED PATTERN [WRAPPER]: makes a stage of each suite that matches and has none yet.
 stage_suites() {
   local name names
-  names=$(suites "${@:2}")
+  names=$(suites "$2")
   for name in $names; do
-    [[ -v needs[$name] || -v needs[$name-1] ]] || stage "$name" "$1" run_suite "$name"
+    [[ -v needs[$name] || -v needs[$name-1] ]] || stage "$name" "$1" "${@:3}" run_suite "$name"
   done
 }

@@ -7,6 +7,7 @@ cores=$(nproc)
 # A small machine would otherwise run a stage of every group at once.
 most_stages=$((cores < 16 ? (cores + 2) / 3 : cores - 8))
 logs=$(mktemp -d)
+memory=
 declare -gA running=() needs=() commands=() group_of=() ended=()
 declare -gA width=() niceness=() earlier_groups=() running_in=() unfinished_in=()
 stages=()
@@ -14,9 +15,28 @@ waiting=()
 
 # Ctrl-C reaches the stages too, and they have nodes to stop.
 trap 'wait; exit 130' INT
-trap 'rm -rf "$logs"' EXIT
+trap 'rm -rf "$logs" ${memory:+"$memory"}' EXIT
+
+# Makes the folder that `in_memory` uses, if the machine has memory to spare and programs may run from there.
+make_folder_in_memory() {
+  local spare_kb=16000000
+  [[ $(findmnt -no FSTYPE,OPTIONS /dev/shm 2>/dev/null) == tmpfs* && $(findmnt -no OPTIONS /dev/shm) != *noexec* ]] || return 0
+  (($(df --output=avail /dev/shm | tail -n 1) > spare_kb)) || return 0
+  (($(awk '/^MemAvailable:/ { print $2 }' /proc/meminfo) > 3 * spare_kb)) || return 0
+  memory=$(mktemp -d /dev/shm/XXXXXX)
+  # PostgreSQL runs as another user.
+  chmod 711 "$memory"
+}
+
+# in_memory COMMAND...: keeps its temporary files off the disk. The suites sync some 400,000 times, and on one disk each would
+# wait for all the others. It is not for a test that times a fault by the clock, since the wait for a disk is part of that test.
+in_memory() {
+  [[ -z $memory ]] || local -x TMPDIR=$memory
+  "$@"
+}
 
 # group NAME CORES-FOR-EACH-STAGE NICENESS "EARLIER-GROUP...": the stages that follow belong to it.
+# At a niceness of 19 they run only on cores that are otherwise idle.
 group() {
   current_group=$1
   width[$1]=$(((cores + $2 - 1) / $2))
@@ -76,6 +96,8 @@ start() {
     began=$SECONDS ending=$logs/$name.end
     trap '{ echo $? $began $((SECONDS - began)) && times; } >"$ending"' EXIT
     renice "$(($(nice) + ${niceness[$group]}))" -p "$BASHPID" >/dev/null
+    # However nice it is, a thread would finish its turn of some milliseconds while a server that has woken waits.
+    ((niceness[$group] < 19)) || chrt --idle --pid 0 "$BASHPID" || true
     eval "${commands[$name]}"
   ) >"$logs/$name" 2>&1 </dev/null &
   running[$name]=$!

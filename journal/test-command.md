@@ -112,3 +112,35 @@ The end-to-end suite failed once in CI, and only the log's end was kept, which n
 
 At a load of 90, two tests of purges failed as `SyncTimeout`, and the other 402 passed three times. A follower tried 4,000 times to empty its log while a reader was in the way. That was meant to take 2 s, and took 5 s or more,
 during which it read no socket and answered no other process's sync. Now the caller of a sync waits, for 2 s by the clock, and a follower tries again later. No test changed. That this was CI's failure is likely, and not proved.
+
+## A lock, a disk and a chain, at 9d8351e6
+
+It took 29 minutes from a fresh clone on 32 idle cores, and the aim is 15. A timed run on a busier machine took 2,044 s, and 34,000 s of processor time. Its log showed three things.
+The simulation's own tests ended 500 s after all else. Suites with servers took up to nine times their processor time. And the browser's build was followed by its two suites, one after the other.
+
+The machine was shared, at a load of 70 to 140. So these figures are seconds of processor time, from one run each. Those before are from that log unless the row says otherwise.
+
+| change | before | after | what it gains by itself |
+| --- | --- | --- | --- |
+| The simulation and its SQLite allocate from mimalloc, and SQLite does not count its memory | its library's tests: 7,447, on 32 threads | 692, on 12 threads and those of the next row | Nearly all of it. The count has one lock, for which the threads queued: a scene that had run for minutes takes 6 s alone. |
+| The long sweeps and stories run their cases on eight threads | 13 tests of about five minutes each | the longest took 66 s by the clock | no processor time, only the tail |
+| The same allocator for the seeds, and the library lists its own tables once | seeds 0 to 5, run side by side: 15.1 | 13.4, with the same fingerprints | 11%. The list had been 3.4% of a profile, since each checksum of a staging copy created every table. |
+| Suites that sync a lot keep their files in memory | `end_to_end` makes 221,000 syncs, `relay` 81,000 and `attacks` 81,000 | none on the disk, but for the tests that kill | `relay` took 384 s by the clock, and 76 s in memory on six threads. The suites that stay on the disk no longer wait behind these. |
+| [No JIT compiler](bugs/archive-4-a-stock-postgresql-compiles-queries.md) on a stock PostgreSQL | the killed `move`: 348 | 74, in memory | a bug of the product, and a stage of 593 s |
+| The fold's mutants reuse the crates that do not use the fold | 1,249 | 644 | the protocol's, the relay's, the cluster's and the pages' crates |
+| The simulation runs under `SCHED_IDLE` | niceness 12 and 19 | | not measured. A server that wakes should no longer wait for the end of its turn. |
+| The longest test of the TypeScript SDK has a file of its own | a file of 250 s by the clock, where 300 are allowed | 146 s and 92 s, side by side | 90 s of the longest chain |
+| The app's tests take a cluster's place, and do not wait for the SDK's | 130 s after them | beside them | up to 130 s of that chain |
+
+**What stays on the disk.** The clusters, the trials, the killed loads, and each end-to-end test with `kill` in its name. They time a fault by the clock, and a sync that takes no time would narrow the moments that they aim at.
+
+**Wrong guesses.** I expected the sweeps to waste their time on playing the same opening for each point of failure. They do play it again, but without the lock all of them together cost too little to matter.
+I also expected the seeds to have a hot spot. The checker is a few percent. A quarter is SQLite compiling statements, for dozens of callers with under 2% each.
+
+**What was not done, and why.**
+
+- *Skipping a relay's idle rounds.* When the story of archives lets eight days pass under a short retention, the relay runs seven million rounds of trimming, which takes 10 s. Few seeds do that, and it would change a fault test's timing.
+- *`SQLITE_DBCONFIG_ENABLE_QPSG`.* In the seeds 7% goes to compiling cached statements again, and this would probably end part of it. It also changes the product's plans.
+- *A browser module for the tests alone.* Linking the real one takes 230 s on one core. But the tests of the deepest statements and of the download's size need the one that users get.
+- *The trials in the middle, during that link.* By estimate the run would end at the same time, and the trials would not be alone.
+- *Less optimisation for the test programs.* By estimate it saves 20 s of the run, and the tests with deadlines would be slower.
