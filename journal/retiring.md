@@ -42,7 +42,7 @@ Every reader now receives and keeps those bytes, so the file is compressed with 
 
 **What no design avoids.** After the retention an archive is only on the relay, in its mirror and in its backups. Phones must stay level while rows keep coming, so at some age their bytes are on no phone.
 If the one disk is then lost, and no backup is as new as that, no survivor has the rows that came after the backup. A design can only choose the age, and the retention is the one at which devices drop their copies of their own writes and files.
-Having phones keep copies until a backup is taken would let them grow for ever under a relay that is never backed up.
+Having phones keep copies until a backup is taken would let them grow for ever under a relay that is never backed up. An independent check accepted this argument.
 
 ## What the simulation found
 

@@ -46,32 +46,6 @@ A person who knows of the removal can make it again, but her knowledge is a seco
 
 [Its page](bugs/halves-5-rejected-before-the-restart.md) has the two histories, and a test stages both. It also assumes P45: where nothing shows a restore, a write gets a verdict.
 
-### A write can be in one of its audiences and missing from a circle (K8, watch-2, known-42)
-
-This needs two more premises. The first is a promise, and the second only says what it is to have no mirror.
-
-5. **What survives is kept.** A saved write that a surviving device has comes back (P81).
-6. **No device is a mirror.** A device is not sent the writes that touch none of its audiences, sealed or not. One that is sent them all holds a second copy of the log.
-
-After the backup, Cleo writes a care plan of any size in a circle, and no other audience. Then one write of hers adds a visit to the store, and adds a note that references the plan.
-Ada, who is outside the circle, reads the store's part. Ben is in the circle, and is away. The log is lost, and Cleo never returns.
-
-- **No design can show the write whole.** The note needs the plan, or its reference breaks. The plan was in no write that Ada reads, and by 6 she has nothing of it. So two histories with different plans leave the same survivors.
-- **No design can drop the store's part.** Take a second history, in which Ben had read both writes, and lost his connection before he could say so. By 2 the store reopens before he returns, from the same bytes in both.
-  In the second, survivors have all of a saved write, so by 5 it must come back. If its part in the store was left out at the reopening, another nurse can meanwhile take a key that it had inserted, since by 2 no key waits for Ben. By 3 her write stands, and Cleo's cannot come back.
-
-So in the first history the store has its part, and the circle never gets its own. The product keeps what survives, and completes the write if its author returns. Her outbox says `pending` until then.
-
-An earlier argument lacked the plan and the second history, and an independent check rejected it for these designs.
-
-| design | why it does not end the case |
-| --- | --- |
-| Every reader of a write keeps its other sealed parts, and returns them. | Ada would have the note, but not the plan. To have all that any such part may need, she must keep every circle's whole log for as long as a backup may be old. That is a mirror on each phone. |
-| Take the store's part out when nothing has built on it. | Ada cannot tell the two histories apart. She would have to take out every write with a hidden part since the backup, unless a member of each circle has reported. That is most visits of the day, in place of a few notes. |
-| Hide the half from the circle's members. | They would then disagree with outsiders about the store's rows (P28). |
-
-The first of these would mend the simplest histories, in which the circle's part needs nothing else that is lost. It needs readers to send other people's entries again, which was version 6, [with 29 known issues](resume.md).
-
 ## One of two costs is unavoidable
 
 Here the product's symptom could be removed, but only by taking on the other cost.
@@ -88,6 +62,33 @@ The product keeps them. A full checkpoint does not say which of its rows are new
 
 **A relay on loopback takes a wrong place for a new mirror (known-28).** An empty folder with an empty place is both a first start and a lost disk with a mistyped place. A relay must start in both, or ask for the operator's word in both.
 A relay for real users asks, by `create-mirror`. One on loopback starts, because the released manual says so. It now [never calls another store unknown](operators-warnings.md#a-mirror-that-was-founded-unasked), so the mistake costs time, and no data of the true mirror's.
+
+### A write can be in one of its audiences and missing from a circle (K8, watch-2, known-42)
+
+This needs two more premises. The first is a promise, and the second only says what it is to have no mirror.
+
+5. **The source's verdicts stand.** The writes that the source had read keep their order and their verdicts (P131).
+6. **No device is a mirror.** A device is not sent the writes that touch none of its audiences, sealed or not. One that is sent them all holds a second copy of the log.
+
+After the backup, Cleo writes a care plan of any size in a circle, and no other audience. Then one write of hers adds a visit to the store, and adds a note that references the plan.
+Ada, who is outside the circle, reads the store's part. Ben is in the circle, and is away. The log is lost, and Cleo never returns.
+
+- **No design can show the write whole.** The note needs the plan, or its reference breaks. The plan was in no write that Ada reads, and by 6 she has nothing of it. So two histories with different plans leave the same survivors.
+- **To drop the store's part breaks 5.** Take a second history, in which Ben had read both writes, and lost his connection before he could say so. By 2 the store reopens before he returns, from the same bytes in both.
+  In the second, Ada is the source and has read the write as applied, so by 5 it stays so. To leave it out would turn it into a late write, which can lose to one that is made meanwhile.
+
+So a design either shows half of a write, or gives up the verdict of every spanning write whose circle has not reported. The product keeps what survives, and completes the write if its author returns. Her outbox says `pending` until then.
+
+An earlier argument lacked the plan and the second history, and an independent check rejected it for these designs.
+
+| design | why it does not end the case |
+| --- | --- |
+| Every reader of a write keeps its other sealed parts, and returns them. | Ada would have the note, but not the plan. To have all that any such part may need, she must keep every circle's whole log for as long as a backup may be old. That is a mirror on each phone. |
+| Take the store's part out when nothing has built on it. | Ada cannot tell the two histories apart. She would have to take out every write with a hidden part since the backup, unless a member of each circle has reported. That is most visits of the day, in place of a few notes. |
+| Hide the half from the circle's members. | They would then disagree with outsiders about the store's rows (P28). |
+
+An independent check accepted this for the history with the plan. The first design would mend the simplest histories, in which the circle's part needs nothing else that is lost, and the bug's script stages one of those. So the bug stays open.
+That design needs readers to send other people's entries again, which was version 6, [with 29 known issues](resume.md). It would also send every phone the circles' parts of all spanning writes.
 
 ## Avoidable, and not done
 

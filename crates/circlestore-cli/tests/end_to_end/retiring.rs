@@ -174,6 +174,25 @@ fn a_keeper_retires_by_itself_and_a_later_member_gets_the_same_circle() {
 }
 
 #[test]
+fn a_keeper_publishes_a_full_checkpoint_a_retention_after_a_retiring_however_small() {
+    const FULL: &str = r#""full_checkpoint":true"#;
+    let site = Site::new();
+    let relay = Relay::new(site.path("relay"))
+        .with(&["--retention", "1s"])
+        .started();
+    let ada = site.store(&relay.url, SCHEMA);
+    ada.write("WITH n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 3000) INSERT INTO patient (id) SELECT i FROM n");
+    ada.sync();
+    let mut keeper = ada.spawn(&["keeper"]);
+    keeper.await_text(FULL);
+    ada.write(OLD_SHIFTS);
+    eventually("a second follows the keeper's own retiring", || {
+        keeper.stderr().matches(FULL).count() > 1
+    });
+    assert_eq!(ada.count("shift"), 0);
+}
+
+#[test]
 fn a_restore_converts_rows_or_fails_by_name() {
     let (site, _relay, ada) = store();
     ada.write(&format!(

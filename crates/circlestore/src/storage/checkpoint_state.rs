@@ -284,6 +284,7 @@ impl Schedule {
 
     /// Whether `user` should publish a full checkpoint of a circle that `began` before the `forgotten` part of the reference
     /// history, so that this can be pruned. The store forgets by time, so each circle needs about one in a retention.
+    /// So does a store that retires rows.
     ///
     /// Relays trim only under the full checkpoints of two users, so members take turns unless she `is_alone`.
     pub fn holds_history_back(

@@ -86,6 +86,11 @@ impl<'a> Archives<'a> {
             .collect()
     }
 
+    /// How far the audience has forgotten them, along with its deleted rows. That is about a retention ago.
+    pub fn copies_forgotten_through(self, audience: Audience) -> Result<Position> {
+        self.tables.forgotten_through(audience)
+    }
+
     /// The sealed chunks of such a file from the first on, if all of them are here.
     pub fn copy_of(self, archive: &Archive) -> Result<Option<Vec<Vec<u8>>>> {
         self.tables.copy_of(archive)

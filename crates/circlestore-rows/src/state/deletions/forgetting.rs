@@ -78,6 +78,13 @@ impl Tables<'_> {
         marks.next().transpose()
     }
 
+    /// The position that it names.
+    pub(crate) fn forgotten_through(&self, audience: Audience) -> Result<Position> {
+        Ok(self
+            .mark(audience)?
+            .map_or(Position::START, |it| it.kept_from))
+    }
+
     /// The ordinals of a write's records that a `Forget` at `now` would renew. `missed` is worked out once for all writes.
     fn lasting_records(
         &self,
@@ -132,9 +139,7 @@ impl Tables<'_> {
 
     /// The last position at which the reference history tells of something that is older than the store's deleted rows.
     pub(crate) fn last_forgotten_history(&self) -> Result<Position> {
-        let forgotten = self
-            .mark(Audience::Store)?
-            .map_or(Position::START, |it| it.kept_from);
+        let forgotten = self.forgotten_through(Audience::Store)?;
         Ok(ReferenceHistory(self.connection())
             .link_at(forgotten)?
             .position

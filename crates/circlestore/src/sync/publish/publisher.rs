@@ -350,6 +350,25 @@ impl Publisher {
                     .schedule
                     .holds_history_back(&rules, span, publisher))
                 .then_some(Due::FULL_CHECKPOINT);
+            } else if due.is_none()
+                && database
+                    .rows()
+                    .schema()
+                    .is_some_and(|it| it.may_have_archives())
+            {
+                // Retiring weighs little, and only a full checkpoint lets phones and relays drop what it leaves behind.
+                let span = (
+                    Position::START,
+                    database
+                        .rows()
+                        .archives()
+                        .copies_forgotten_through(audience)?,
+                );
+                let publisher = (user, || !rosters.has_two_keepers());
+                due = (checkpoint_state
+                    .schedule
+                    .holds_history_back(&rules, span, publisher))
+                .then_some(Due::FULL_CHECKPOINT);
             }
             Ok(due.map(|due| (due, false)))
         })
