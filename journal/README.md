@@ -83,6 +83,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [The change feed](change-feed.md) | current |
 | [The staff directory](directory.md) | current |
 | [A user id that begins with the invite](staff-ids.md) | current |
+| [Sign-in with an organisation's login](sign-in.md) | current |
 | [A commit that is killed during its sync](killed-commits.md) | current |
 | [When one admin's phone is a thief's, or is gone](rival-admins.md) | current |
 | [What a roster change costs](roster-changes.md) | current |

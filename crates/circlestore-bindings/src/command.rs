@@ -118,6 +118,12 @@ pub enum Command {
         #[serde(default)]
         destroy: bool,
     },
+    /// One step of it, for a host that carries the requests. It gives the next, given the service's answers so far.
+    ApproveSignIn {
+        code: String,
+        replace: Option<String>,
+        answers: Vec<String>,
+    },
     PaperKey,
     NameCustodian {
         name: String,

@@ -16,7 +16,7 @@ use std::{
 
 use serde_json::from_str;
 
-use crate::{Answer, AppSession, Failure, Native, Notice, Reply, spawn_device_thread};
+use crate::{Answer, AppSession, Failure, Native, Notice, Reply, SignInStep, spawn_device_thread};
 
 const NOTICE: u32 = 0;
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
@@ -40,6 +40,8 @@ struct Outlet(Arc<dyn Fn(u32, String) + Send + Sync>);
 impl JsonDevice {
     /// Starts to open the device in `folder`, and answers `request` when that is done. `opening` is an
     /// [`OpenRequest`](crate::OpenRequest). Any thread may call `hear`.
+    ///
+    /// `opening` may instead be a [`SignInStep`]. That is answered, and no device is opened.
     pub fn open(
         request: u32,
         folder: PathBuf,
@@ -51,6 +53,11 @@ impl JsonDevice {
         let native = Arc::new(OnceLock::new());
         let opened = native.clone();
         spawn_device_thread(move || {
+            if SignInStep::is_meant_by(&opening) {
+                return outlet.answer(request, || {
+                    SignInStep::take(&opening, &circlestore::SystemEntropy)
+                });
+            }
             match without_panic(|| open(&folder, &opening, outlet.clone())) {
                 Ok(native) => {
                     opened.get_or_init(|| Arc::downgrade(&native));

@@ -28,6 +28,7 @@ mod opening;
 mod presence;
 mod reply;
 mod session;
+mod sign_in;
 mod value;
 mod waiters;
 
@@ -51,3 +52,4 @@ pub use reply::{
     UserDevice,
 };
 pub use session::AppSession;
+pub use sign_in::{SignIn, SignInStep};

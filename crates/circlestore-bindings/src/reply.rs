@@ -18,13 +18,14 @@ use crate::{
 pub enum Reply {
     Nothing,
     Flag(bool),
-    /// Of an outbox item or a circle, or else a pass.
+    /// Of an outbox item or a circle, or else a pass, a code or a sign-in's request.
     Id(String),
     Texts(Vec<String>),
     Rows(Rows),
     Identity(Identity),
     Devices(Vec<UserDevice>),
     Invitation(Invitation),
+    SignIn(crate::SignIn),
     Undone(Undone),
     OutboxItem(OutboxItem),
     Status(Status),

@@ -225,6 +225,8 @@ impl AppSession {
             Command::Dismiss { .. }
             | Command::DismissVoidedRows { .. }
             | Command::DropFeed { .. } => Reply::Flag(serde_json::from_slice(&note).ok()?),
+            // Nobody has the first try's code, which expires unused.
+            Command::ApproveSignIn { .. } => return None,
             Command::DeclareLocal { .. } | Command::ForbidHandovers { .. } => Reply::Nothing,
             Command::CreateCircle { .. } => {
                 Reply::Id(CircleId::created_by(self.device.first_id().ok()?, id?).to_string())
@@ -351,6 +353,11 @@ fn call(device: &Device, command: Command) -> Result<Reply, Failure> {
                 Allow { destroy },
             )?
             .into(),
+        Command::ApproveSignIn {
+            code,
+            replace,
+            answers,
+        } => crate::sign_in::approve(device, &code, replace.as_deref(), &answers)?,
         Command::PaperKey => device.paper_key()?.into(),
         Command::NameCustodian { name } => device.name_custodian(&name)?.into(),
         Command::ConfirmUser {

@@ -107,6 +107,8 @@ pub enum Command {
     Creators(administration::CreatorsCommand),
     /// Enrol this device with a code, and load what it may read
     Join(enrolment::Join),
+    /// Let staff join with their OpenID Connect login: run the service, or use it
+    SignIn(Box<crate::sign_in::SignInArguments>),
     /// List the users and their devices
     Users,
     /// List this user's devices, each of which reads all that she may read

@@ -167,9 +167,20 @@ pub fn join(
         Some(Expect::Replacement) => ExpectedCode::Replacement,
         None => ask_what_is_expected(&code, output)?,
     };
+    join_with(folder, &code, expect, &passes, output)
+}
+
+/// Enrols the device, and says who it acts for and what it still lacks.
+pub fn join_with(
+    folder: &FolderArguments,
+    code: &Code,
+    expect: ExpectedCode,
+    passes: &[circlestore::Pass],
+    output: Output,
+) -> Result<()> {
     let device = Device::prepare_join(
         &folder.path,
-        &code,
+        code,
         Options {
             expect,
             ..folder.options()?
@@ -179,7 +190,7 @@ pub fn join(
     let mut synced = progress::sync(&device, None);
     if synced.is_ok() && !passes.is_empty() {
         // The code is used up by now, so a wrong pass must not make the join look failed.
-        for pass in &passes {
+        for pass in passes {
             if device.enter_with(pass).is_err() {
                 output.hint("No circle is waiting for that pass. Once its manager has synced: circlestore circle enter PASS");
             }

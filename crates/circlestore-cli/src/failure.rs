@@ -79,6 +79,12 @@ pub enum CommandFailure {
         "this device may not publish the store's checkpoints; an admin must run `circlestore keeper trust USER`"
     )]
     NotAKeeper,
+    #[error(
+        "the sign-in service faces the network, so its user must be no admin and in no circle; invite a user for it, and join with a folder of its own"
+    )]
+    ServiceHasRights,
+    #[error("cannot use the OpenID Connect provider: {0}")]
+    Provider(String),
     #[error("cannot {doing}: {source}")]
     System {
         doing: &'static str,
@@ -126,7 +132,8 @@ impl CommandFailure {
             Self::DirectoryUnfinished(_, name) => name,
             Self::UnknownItem(_) => "UnknownItem",
             Self::AfterReply(failure) => failure.name(),
-            Self::NotAKeeper => "NotPermitted",
+            Self::NotAKeeper | Self::ServiceHasRights => "NotPermitted",
+            Self::Provider(_) => "SignInUnavailable",
             Self::Rejected(name) | Self::Unapplied { name, .. } => name,
             Self::System { .. } | Self::ClosedPipe => "SystemFailed",
         }

@@ -100,7 +100,8 @@ impl FolderArguments {
         Ok(())
     }
 
-    fn keep(&self, name: &str, content: &[u8]) -> io::Result<()> {
+    /// Writes a file that only this user can read, whole or not at all.
+    pub fn keep(&self, name: &str, content: &[u8]) -> io::Result<()> {
         let mut draft = tempfile::NamedTempFile::new_in(&self.path)?;
         draft.write_all(content)?;
         draft.persist(self.path.join(name))?.sync_all()?;

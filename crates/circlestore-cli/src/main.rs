@@ -34,6 +34,7 @@ mod relay;
 mod resets;
 mod restart;
 mod schema;
+mod sign_in;
 mod signals;
 mod sql;
 mod status;
@@ -132,6 +133,7 @@ fn run(
     // A relay's log is its output, and a copy logs what it left out. The rest log only on request.
     logging::start(match command {
         Command::Relay(_) => LevelFilter::INFO,
+        Command::SignIn(ref it) if it.is_the_service() => LevelFilter::INFO,
         Command::Backup(_) | Command::Restore(_) | Command::VerifyMirror(_) | Command::Move(_) => {
             LevelFilter::ERROR
         }
@@ -154,6 +156,7 @@ fn run(
         Command::Schema(SchemaCommand::Check { file }) => schema::check(&file, output),
         Command::Init(arguments) => enrolment::init(&folder, arguments, output),
         Command::Join(arguments) => enrolment::join(&folder, arguments, output),
+        Command::SignIn(arguments) => sign_in::run(&folder, *arguments, output),
         Command::Relays { urls } => enrolment::relays(&folder, &urls, output),
         Command::Invite {
             replace: Some(user),

@@ -133,7 +133,7 @@ pub fn save_printed_code(device: &Device, draft: DraftCode) -> Result<()> {
 }
 
 /// Sends a code's item. One that stays in the outbox is logged by a later sync, so that is no failure.
-fn save_code(device: &Device, id: WriteId) -> Result<()> {
+pub fn save_code(device: &Device, id: WriteId) -> Result<()> {
     let synced = progress::sync(device, None);
     match device.outbox_item(id)?.map(|item| (item.state, item.error)) {
         Some((ItemState::Pending, _)) => {

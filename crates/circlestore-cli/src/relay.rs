@@ -120,7 +120,7 @@ fn stop_on<T: Send + 'static>(
 }
 
 /// The usual soft limit is 1,024 files, and each device takes one.
-fn allow_many_sockets() {
+pub fn allow_many_sockets() {
     let limit = getrlimit(Resource::Nofile);
     // Where the system refuses, the relay serves as many as the old limit lets it.
     let _ = setrlimit(

@@ -61,6 +61,8 @@ errors! {
     OverBudget
     // Why a file could not be stored or read.
     BadFileReference FileTooLarge FileNotUploaded FileGone FileNotShared UnreadableFile
+    // Why a sign-in failed.
+    BadToken ForeignToken TokenExpired TokenReplayed WrongNonce ApprovalNeeded SignInUnavailable
     // Why syncing failed.
     RelayUnreachable RelayTampered RelayRolledBack BadKey BadCheckpoint Diverged SyncTimeout UnknownStore
     MayNotCreate UnsupportedVersion UpdateNeeded StagingCopyDamaged WaitTimeout SchemaUnconfirmed Suspended

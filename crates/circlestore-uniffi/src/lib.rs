@@ -17,6 +17,7 @@ mod gate;
 mod opening;
 mod records;
 mod shared;
+mod sign_in;
 mod transaction;
 mod watch;
 mod worker;

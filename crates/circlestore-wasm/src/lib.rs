@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use circlestore::{Device, Error};
 use circlestore_bindings::{
     Answer, AppSession, DeviceOrigin, Diagnostics, Failure, Follower, HostAction, Notice,
-    OpenRequest, Tell,
+    OpenRequest, SignInStep, Tell,
 };
 use js_sys::Uint8Array;
 use wasm_bindgen::prelude::*;
@@ -42,6 +42,12 @@ extern "C" {
     fn now() -> f64;
     #[wasm_bindgen(js_namespace = console, js_name = error)]
     fn log_error(message: &str);
+}
+
+/// Takes a step of a sign-in, and returns its answer.
+#[wasm_bindgen(js_name = takeSignInStep)]
+pub fn take_sign_in_step(step: &str) -> String {
+    Answer::from(SignInStep::take(step, &BrowserEntropy)).to_json()
 }
 
 /// One open device.

@@ -11,7 +11,7 @@ use circlestore_protocol::{
 };
 use circlestore_rows::schema::SchemaErrors;
 
-use crate::ItemState;
+use crate::{ItemState, sign_in_error::SignInError};
 
 /// A result with this crate's [`Error`].
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -28,6 +28,8 @@ pub enum Error {
     Rows(#[from] circlestore_rows::Error),
     #[error(transparent)]
     File(#[from] FileError),
+    #[error(transparent)]
+    SignIn(#[from] SignInError),
     #[error(
         "this device is not in the audience {0}; ask a manager or an admin to add you, then sync"
     )]
@@ -444,6 +446,7 @@ impl Error {
             Self::Schema(errors) => errors.name(),
             Self::Rows(error) => error.name(),
             Self::File(error) => error.name(),
+            Self::SignIn(error) => error.name(),
             Self::NotAMember(_) => "NotAMember",
             Self::ReadOnly(_) | Self::NotACreator | Self::RevokesOwnNewId(_) => {
                 Rejection::NotPermitted.name()

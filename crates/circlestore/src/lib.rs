@@ -38,6 +38,7 @@ mod layering;
 mod milestone;
 #[cfg(feature = "native")]
 mod native;
+mod sign_in_error;
 mod states;
 mod storage;
 mod sync;
@@ -58,6 +59,7 @@ pub use api::open_transaction::OpenTransaction;
 pub use api::receipt::{Receipt, Ticket};
 pub use api::rehearsal::SchemaHead;
 pub use api::repairs::Undone;
+pub use api::sign_in;
 pub use api::staff;
 pub use api::status::{AudienceStatus, Status};
 pub use api::transaction::{Committed, FullRebase, Transaction};
@@ -77,6 +79,9 @@ pub use encryption::FolderKey;
 pub use error::{Error, FileError, KeyProblem, Result, Tampering};
 pub use event::{Event, UserDevice};
 pub use milestone::{AwaitedItem, Milestone};
+#[cfg(feature = "native")]
+#[doc(hidden)]
+pub use native::fetch as fetch_for_sign_in;
 #[cfg(feature = "native")]
 pub use native::{
     CopyProgress, Following, Interrupt, Options, SystemEntropy, connect as connect_to_plain_file,

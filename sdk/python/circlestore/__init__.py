@@ -16,9 +16,11 @@ from .generated.circlestore_uniffi import (
     OutboxItem,
     Problem,
     Retired,
+    SignIn,
     Status,
     Undone,
     UserDevice,
+    begin_sign_in,
 )
 from .values import Arrays, Result, Row, Value
 
@@ -48,9 +50,11 @@ __all__ = [
     "Result",
     "Retired",
     "Row",
+    "SignIn",
     "Status",
     "Transaction",
     "Undone",
     "UserDevice",
     "Value",
+    "begin_sign_in",
 ]

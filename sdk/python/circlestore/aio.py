@@ -164,6 +164,23 @@ class Device:
         return await cls._start(core.Core.join, folder, code, relays, expected, **options)
 
     @classmethod
+    async def sign_in(
+        cls,
+        folder: Folder,
+        service: str,
+        attempt: core.SignIn,
+        token: str,
+        *,
+        lost: bool = False,
+        **options: Unpack[Options],
+    ) -> Self:
+        """Enrols a new device with an ID token that has the nonce of `begin_sign_in()`.
+
+        After `ApprovalNeeded`, show the attempt's approval code, and call it again. `lost` asks for an admin's approval.
+        """
+        return await cls._start(core.Core.sign_in, folder, service, attempt, token, lost, **options)
+
+    @classmethod
     async def open(cls, folder: Folder, **options: Unpack[Options]) -> Self:
         """Opens a device that was created or joined before. It needs no network."""
         return await cls._start(core.Core.open, folder, **options)
@@ -337,6 +354,7 @@ class Device:
     discard_file = _as_it_is(core.Core.discard_file)
     invite = _as_it_is(core.Core.invite)
     link = _as_it_is(core.Core.link)
+    approve_sign_in = _as_it_is(core.Core.approve_sign_in)
     devices = _as_it_is(core.Core.devices)
     create_circle = _as_it_is(core.Core.create_circle)
     add_members = _as_it_is(core.Core.add_members)

@@ -130,6 +130,7 @@ class Device:
     create = _opening(aio.Device.create)
     create_from = _opening(aio.Device.create_from)
     join = _opening(aio.Device.join)
+    sign_in = _opening(aio.Device.sign_in)
     open = _opening(aio.Device.open)
 
     def query(self, sql: str, parameters: Sequence[Value] = ()) -> list[Row]:
@@ -220,6 +221,7 @@ class Device:
     discard_file = _blocking(aio.Device.discard_file)
     invite = _blocking(aio.Device.invite)
     link = _blocking(aio.Device.link)
+    approve_sign_in = _blocking(aio.Device.approve_sign_in)
     devices = _blocking(aio.Device.devices)
     create_circle = _blocking(aio.Device.create_circle)
     add_members = _blocking(aio.Device.add_members)

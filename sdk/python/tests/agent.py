@@ -5,7 +5,7 @@ import json
 import sys
 import time
 
-from circlestore import CirclestoreError, Device, FeedChange
+from circlestore import CirclestoreError, Device, FeedChange, begin_sign_in
 
 
 def from_json(value):
@@ -59,6 +59,13 @@ class Agent:
                 self.device = Device.create(self.folder, relays=relays, schema=schema, user=user, token=token)
             case {"call": "join", "code": code}:
                 self.device = Device.join(self.folder, code)
+            case {"call": "beginSignIn"}:
+                self.attempt = begin_sign_in()
+                return [self.attempt.nonce, self.attempt.approval_code]
+            case {"call": "signIn", "service": service, "token": token}:
+                self.device = Device.sign_in(self.folder, service, self.attempt, token)
+            case {"call": "approveSignIn", "service": service, "code": code}:
+                return device.approve_sign_in(service, code)
             case {"call": "open"}:
                 self.device = Device.open(self.folder, online=False)
             case {"call": "setOnline", "online": online}:

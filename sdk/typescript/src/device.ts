@@ -12,6 +12,7 @@ import { CLOSED, type Command, type Host, LONGEST_PAUSE_MS, toError } from "./ho
 import { isolated, type Listeners } from "./listeners.js";
 import { checkOptions, commandOf } from "./options.js";
 import { SCHEMA } from "./overview.js";
+import { approve } from "./sign-in.js";
 import { STRANDED, transact } from "./transaction.js";
 import { Turns } from "./turns.js";
 import type * as T from "./types.js";
@@ -210,6 +211,20 @@ export class Device {
   /** Makes a code for another device of this user. */
   link(options: { validForMs?: number } = {}): Promise<T.Invitation> {
     return this.#run("link", {}, options);
+  }
+
+  /**
+   * Lets in the device that shows this approval code, as another of this user's, and returns the outbox id. With
+   * `replace`, an admin approves for that user, who has lost her devices.
+   */
+  async approveSignIn(
+    service: string,
+    code: string,
+    options: { replace?: string; allowPlain?: boolean } = {},
+  ): Promise<string> {
+    checkOptions("approveSignIn", options, ["replace", "allowPlain"]);
+    const { replace, allowPlain = false } = options;
+    return approve(service, allowPlain, (answers) => this.#run("approveSignIn", { code, replace, answers }));
   }
 
   /** This user's devices, this one included, oldest first. */

@@ -137,6 +137,13 @@ export type DeviceErrorName =
   | "UnknownProposal"
   | "NothingToConfirm"
   | "WrongSafetyNumber"
+  | "BadToken"
+  | "ForeignToken"
+  | "TokenExpired"
+  | "TokenReplayed"
+  | "WrongNonce"
+  | "ApprovalNeeded"
+  | "SignInUnavailable"
   | "UnknownTable"
   | "UnknownItem";
 

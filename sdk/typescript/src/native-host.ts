@@ -2,6 +2,7 @@
 
 import { type Answer, type Command, type Host, type Notice, type Opening, unwrap } from "./host.js";
 import { Notices } from "./notices.js";
+import type { TakeStep } from "./sign-in.js";
 import type { JsonRows, JsonValue } from "./values.js";
 
 export type Callback = (request: number, json: string) => void;
@@ -29,6 +30,17 @@ const QUERIES_BETWEEN_PAUSES = 64;
 export async function eraseWith(library: Library, folder: string): Promise<void> {
   const json = await new Promise<string>((done) => library.erase(1, folder, (_, json) => done(json)));
   unwrap(JSON.parse(json));
+}
+
+export function stepsWith(library: Library): TakeStep {
+  return async (step) => {
+    let core: Core | undefined;
+    const json = await new Promise<string>((done) => {
+      core = library.open(1, "", JSON.stringify(step), (_, json) => done(json));
+    });
+    core?.free?.();
+    return unwrap(JSON.parse(json));
+  };
 }
 
 /**

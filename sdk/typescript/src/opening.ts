@@ -1,4 +1,4 @@
-/** The three ways to get a device, the same on every platform. */
+/** The ways to get a device, the same on every platform. */
 
 import { Device, type Identity } from "./device.js";
 import { CirclestoreError } from "./error.js";
@@ -6,7 +6,16 @@ import type { Enrolment, OpenHost } from "./host.js";
 import { Listeners } from "./listeners.js";
 import { checkOptions } from "./options.js";
 import { withStanding } from "./overview.js";
-import type { ImportedStore, JoinOptions, NewStore, Options } from "./types.js";
+import { fetchCode, type TakeStep } from "./sign-in.js";
+import type {
+  ImportedStore,
+  JoinOptions,
+  NewStore,
+  Options,
+  SignIn,
+  SignInOptions,
+  SignInRequest,
+} from "./types.js";
 import { toBase64 } from "./values.js";
 
 /** `name` is a folder in Node. In a browser or React Native it tells one app's devices apart. */
@@ -18,6 +27,13 @@ export interface Ways {
    * `WrongKindOfCode` for a link, unless `expect` allows one.
    */
   join(name: string, code: string, options?: JoinOptions): Promise<Device>;
+  /** Gives the nonce to log in with. It uses no network. */
+  beginSignIn(): Promise<SignIn>;
+  /**
+   * Enrols a new device with the ID token of that login, and loads what it may read. After `ApprovalNeeded`, show the
+   * attempt's approval code, and call it again.
+   */
+  signIn(name: string, request: SignInRequest, options?: SignInOptions): Promise<Device>;
   /** Opens a device that was created or joined before. It needs no network, and throws `NoDevice` if there is none. */
   open(name: string, options?: Options): Promise<Device>;
 }
@@ -34,7 +50,7 @@ function founding(store: NewStore | ImportedStore): Enrolment {
   return { how: "import", from, store: { ...rest, schema } };
 }
 
-export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): Ways {
+export function waysOn(openHost: OpenHost, take: TakeStep, onOpen?: (device: Device) => void): Ways {
   async function start(name: string, enrolment: Enrolment, options: Options = {}): Promise<Device> {
     const { key, schema, salvage, allowPlain, rootCertificates, logLevel, onEvent, online } = options;
     checkOptions("a device", options, OPTIONS);
@@ -83,6 +99,12 @@ export function waysOn(openHost: OpenHost, onOpen?: (device: Device) => void): W
     create: async (name, store, options) => start(name, founding(store), options),
     join: (name, code, options) =>
       start(name, { how: "join", code, relays: options?.relays, expect: options?.expect }, options),
+    beginSignIn: () => take({ signIn: "begin" }) as Promise<SignIn>,
+    async signIn(name, request, { lost, ...options } = {}) {
+      checkOptions("a sign-in", request, ["service", "attempt", "token"]);
+      const code = await fetchCode(take, request, { lost, ...options });
+      return start(name, { how: "join", code, expect: "any" }, options);
+    },
     open: (name, options) => start(name, { how: "open" }, options),
   };
 }

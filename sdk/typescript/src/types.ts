@@ -268,5 +268,28 @@ export interface JoinOptions extends Options {
   relays?: readonly string[];
 }
 
+/** One device's sign-in. It is plain data, to keep until the device has joined. */
+export interface SignIn {
+  /** For the request to the provider. */
+  nonce: string;
+  /** What to show the user after `ApprovalNeeded`. */
+  approvalCode: string;
+  /** Whoever has this and the token can join in this device's place. */
+  secret: string;
+}
+
+export interface SignInRequest {
+  /** The sign-in service's URL. */
+  service: string;
+  attempt: SignIn;
+  /** The provider's ID token. */
+  token: string;
+}
+
+export interface SignInOptions extends Options {
+  /** She has lost her devices, and an admin is to approve this one. */
+  lost?: boolean;
+}
+
 /** Ends a subscription or a live query. */
 export type Unsubscribe = () => void;

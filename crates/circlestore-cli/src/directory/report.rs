@@ -23,6 +23,8 @@ pub struct Report<'a> {
     pub warnings: Vec<String>,
     /// The user ids of earlier invites, by the ids that now go to someone with another name.
     former_users: BTreeMap<String, String>,
+    /// As in the latest plan. `sign-in hold` reads it.
+    in_doubt: Option<Vec<String>>,
 }
 
 impl<'a> Report<'a> {
@@ -34,6 +36,7 @@ impl<'a> Report<'a> {
             passes: Vec::new(),
             warnings: Vec::new(),
             former_users: BTreeMap::new(),
+            in_doubt: None,
         };
         report.warn_of(plan);
         report
@@ -56,6 +59,8 @@ impl<'a> Report<'a> {
                 self.former_users.insert(id.clone(), user.to_string());
             }
         }
+        self.in_doubt =
+            (plan.in_doubt.as_ref()).map(|it| it.iter().map(ToString::to_string).collect());
         let known = BTreeSet::from_iter(self.warnings.clone());
         (self.warnings).extend(circles.chain(people).filter(|it| !known.contains(it)));
     }
@@ -83,6 +88,7 @@ impl<'a> Report<'a> {
                 "invited": Vec::from_iter(invited), "created": created, "added": added, "changed": changed,
                 "removed": removed, "revoked": revoked, "leavers": leavers, "warnings": self.warnings,
                 "reinstated": reinstated, "passes": Vec::from_iter(passes), "former_users": self.former_users,
+                "in_doubt": self.in_doubt,
             }));
         }
         if !self.invited.is_empty() || !self.passes.is_empty() {

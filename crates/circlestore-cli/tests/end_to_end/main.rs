@@ -49,6 +49,7 @@ mod searches;
 mod sharing;
 mod shell;
 mod sightings;
+mod sign_in;
 mod sizes;
 mod sql;
 mod stores;

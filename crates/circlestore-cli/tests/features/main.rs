@@ -38,6 +38,7 @@ fn every_feature_works_on_a_cluster() {
     sightings::an_admin_sees_how_far_devices_are_and_on_which_schema(
         &relays.found(&Site::new(), sightings::SCHEMA),
     );
+    rig::sign_in::the_guide_is_true(&relays.found(&Site::new(), rig::LARKSPUR));
     let pages = guides!["../../../../docs/guide/":
         "live-queries", "encryption", "local-tables", "files", "change-feed", "retiring"];
     let scenes = guides!["../scenes/":

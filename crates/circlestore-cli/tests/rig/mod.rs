@@ -18,6 +18,7 @@ pub mod mirrors;
 mod process;
 mod relay;
 pub mod sightings;
+pub mod sign_in;
 pub mod steps;
 
 use std::{

@@ -27,6 +27,7 @@ pub(crate) mod repairs;
 mod resets;
 mod restarts;
 mod retrying;
+pub mod sign_in;
 pub mod staff;
 pub(crate) mod status;
 pub(crate) mod transaction;

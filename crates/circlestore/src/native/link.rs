@@ -314,17 +314,20 @@ fn explain_tls(error: &std::io::Error) -> String {
 
 pub(super) fn check_url(text: &str, options: &Options) -> Result<Url> {
     let url = Url::parse(text).map_err(|_| Error::BadRelayUrl(text.to_owned()))?;
-    let is_local = match url.host() {
+    match url.scheme() {
+        "wss" => Ok(url),
+        "ws" if is_on_this_machine(&url) || options.allow_plain => Ok(url),
+        "ws" => Err(Error::InsecureRelay(text.to_owned())),
+        _ => Err(Error::BadRelayUrl(text.to_owned())),
+    }
+}
+
+pub(super) fn is_on_this_machine(url: &Url) -> bool {
+    match url.host() {
         Some(Host::Domain(name)) => name == "localhost",
         Some(Host::Ipv4(address)) => address.is_loopback(),
         Some(Host::Ipv6(address)) => address.is_loopback(),
         None => false,
-    };
-    match url.scheme() {
-        "wss" => Ok(url),
-        "ws" if is_local || options.allow_plain => Ok(url),
-        "ws" => Err(Error::InsecureRelay(text.to_owned())),
-        _ => Err(Error::BadRelayUrl(text.to_owned())),
     }
 }
 

@@ -31,6 +31,7 @@ mod rekey;
 mod retry_after;
 mod salvage;
 mod screen;
+mod sign_in;
 mod spare_room;
 mod tenancy;
 
@@ -44,4 +45,5 @@ pub use self::{
     files::connect,
     import::CopyProgress,
     options::{Options, SystemEntropy},
+    sign_in::fetch,
 };

@@ -32,6 +32,17 @@ extension Core {
             options: options.protecting(folder, enrols: true))
     }
 
+    /// Enrols a new device with an ID token that has the nonce of `beginSignIn()`. After `ApprovalNeeded`, show the
+    /// attempt's approval code, and call it again. `lost` asks for an admin's approval.
+    public static func signIn(
+        folder: String, service: String, attempt: SignIn, token: String, lost: Bool = false,
+        options: Options = Options()
+    ) async throws -> Core {
+        try await signInInFolder(
+            folder: folder, service: service, attempt: attempt, token: token, lost: lost,
+            options: options.protecting(folder, enrols: true))
+    }
+
     /// Opens a device that was created or joined before. It needs no network.
     public static func open(folder: String, options: Options = Options()) async throws -> Core {
         try await openInFolder(folder: folder, options: options.protecting(folder, enrols: false))

@@ -11,7 +11,7 @@ struct Statement: Decodable {
 struct Request: Decodable {
     let call: String
     let relays, users: [String]?
-    let schema, user, token, code, sql, id, name, circle, ddl, audience, table, file, cursor: String?
+    let schema, user, token, code, sql, id, name, circle, ddl, audience, table, file, cursor, service: String?
     let online, onScreen: Bool?
     let parameters, key: [Tagged]?
     let statements: [Statement]?
@@ -69,6 +69,7 @@ func told(_ batch: FeedBatch) -> [Any] {
 final class Agent {
     private let folder = CommandLine.arguments[1]
     private var device: Device!
+    private var attempt: SignIn!
     private var live: AsyncThrowingStream<Arrays, Error>.Iterator!
 
     func answer(_ request: Request) async throws -> Any {
@@ -78,6 +79,13 @@ final class Agent {
                 folder: folder, relays: request.relays!, schema: request.schema!, user: request.user!,
                 token: request.token)
         case "join": device = try await Device.join(folder: folder, code: request.code!)
+        case "beginSignIn":
+            attempt = beginSignIn()
+            return [attempt.nonce, attempt.approvalCode]
+        case "signIn":
+            device = try await Device.signIn(
+                folder: folder, service: request.service!, attempt: attempt, token: request.token!)
+        case "approveSignIn": return try await device.approveSignIn(service: request.service!, code: request.code!)
         case "open": device = try await Device.open(folder: folder, options: Options(online: false))
         case "setOnline": try await device.setOnline(online: request.online!)
         case "setOnScreen": try await device.setOnScreen(onScreen: request.onScreen!)

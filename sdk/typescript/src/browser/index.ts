@@ -8,10 +8,11 @@ import { waysOn } from "../opening.js";
 import { openCallers } from "./caller.js";
 import { forgetKey } from "./key.js";
 import { callerLock, directoryOf, ownerLock } from "./names.js";
+import { takeStep } from "./sign-in.js";
 import { openHost } from "./tab.js";
 
 export * from "../api.js";
-export const { create, join, open } = waysOn(openHost);
+export const { create, join, open, beginSignIn, signIn } = waysOn(openHost, takeStep);
 
 /** How long a tab that is closing or reloading may take to let go of its lock and its files. */
 const CLOSING_MS = 5000;

@@ -40,6 +40,9 @@ export interface Start {
   knownKey: Uint8Array | undefined;
 }
 
+/** Or else a step of a sign-in, in JSON. The worker sends the answer's JSON, and nothing more. */
+export type Step = string;
+
 export type ToTab =
   /** `counters` has the tab's `last_insert_rowid()` and the like. It sends them with its next command. */
   | { request: number; answer: string; counters?: string; device?: string }

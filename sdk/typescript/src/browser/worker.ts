@@ -2,9 +2,9 @@
 
 import type { Answer, Failure, Opening } from "../host.js";
 import { toBase64 } from "../values.js";
-import init, { Core } from "./core/circlestore_wasm.js";
+import init, { Core, takeSignInStep } from "./core/circlestore_wasm.js";
 import { makeKey, storedKey } from "./key.js";
-import { type Compiled, NOTHING, type Start, type ToCompile, type ToTab } from "./messages.js";
+import { type Compiled, NOTHING, type Start, type Step, type ToCompile, type ToTab } from "./messages.js";
 import { directoryOf } from "./names.js";
 import { Owner } from "./owner.js";
 import { presenceCheck } from "./presence.js";
@@ -17,7 +17,8 @@ const tellOwnTab = (message: ToTab) => postMessage(message);
 onmessage = async ({ data }: MessageEvent<ToCompile>) => {
   try {
     const core = typeof data === "string" ? await compile(data) : data;
-    onmessage = ({ data: start }: MessageEvent<Start>) => open(start, core);
+    onmessage = ({ data: start }: MessageEvent<Start | Step>) =>
+      typeof start === "string" ? takeStep(start, core) : open(start, core);
     postMessage({ core } satisfies Compiled);
   } catch (error) {
     postMessage({ error: String(error) } satisfies Compiled);
@@ -30,6 +31,15 @@ async function compile(url: string): Promise<WebAssembly.Module> {
   return response.headers.get("content-type") === "application/wasm"
     ? WebAssembly.compileStreaming(response)
     : WebAssembly.compile(await response.arrayBuffer());
+}
+
+async function takeStep(step: Step, compiled: WebAssembly.Module): Promise<void> {
+  try {
+    await init({ module_or_path: compiled });
+    postMessage(takeSignInStep(step));
+  } catch (error) {
+    postMessage(refusal(failureOf(error)));
+  }
 }
 
 async function open(start: Start, compiled: WebAssembly.Module): Promise<void> {

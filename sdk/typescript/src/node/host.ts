@@ -4,7 +4,7 @@ import { createRequire } from "node:module";
 import { resolve } from "node:path";
 
 import type { OpenHost } from "../host.js";
-import { type Callback, type Core, eraseWith, type Library, NativeHost } from "../native-host.js";
+import { type Callback, type Core, eraseWith, type Library, NativeHost, stepsWith } from "../native-host.js";
 
 const addon: {
   Core: new (request: number, folder: string, opening: string, callback: Callback) => Core;
@@ -21,6 +21,8 @@ const library: Library = {
 export async function erase(folder: string): Promise<void> {
   await eraseWith(library, resolve(folder));
 }
+
+export const takeStep = stepsWith(library);
 
 export const openHost: OpenHost = (folder, opening, hear) =>
   NativeHost.open(library, resolve(folder), opening, hear);

@@ -24,6 +24,12 @@ export async function answer(context, line) {
     create: ({ relays, schema, user, token, encrypted }) =>
       keep(sdk.create(name, { relays, schema, user, token }, encrypted && { key: new Uint8Array(32) })),
     join: ({ code }) => keep(sdk.join(name, code)),
+    async beginSignIn() {
+      context.attempt = await sdk.beginSignIn();
+      return [context.attempt.nonce, context.attempt.approvalCode];
+    },
+    signIn: ({ service, token }) => keep(sdk.signIn(name, { service, attempt: context.attempt, token })),
+    approveSignIn: ({ service, code }) => device.approveSignIn(service, code),
     open: () => keep(sdk.open(name, { online: false })),
     setOnline: ({ online }) => device.setOnline(online),
     setOnScreen: ({ onScreen }) => device.setOnScreen(onScreen),

@@ -40,6 +40,9 @@ pub struct Plan {
     pub affected: BTreeSet<String>,
     /// The ids of a leaver and of a new person who have one name.
     pub renumbered: Vec<(String, String)>,
+    /// In an admin's plan: those who have yet to join, and whose ids the listing lacks or may have given to someone else.
+    /// Whoever logs in with such an id must not get her invite.
+    pub in_doubt: Option<Vec<UserId>>,
     /// The user ids of those among `invites` who have one already.
     pub(super) renewals: BTreeMap<String, UserId>,
     pub(super) circles: Vec<CirclePlan>,
@@ -231,6 +234,7 @@ impl Plan {
                 taken: Vec::new(),
                 affected: BTreeSet::new(),
                 renumbered: Vec::new(),
+                in_doubt: None,
                 renewals: BTreeMap::new(),
                 circles: Vec::new(),
                 store_changes: Vec::new(),
@@ -249,6 +253,7 @@ impl Plan {
         planner.match_circles(listing, &known)?;
         planner.note_rival(&known, enrolled.iter().find_map(|it| it.inviter));
         planner.match_leavers(&enrolled, database.unix_ms());
+        planner.note_invites_in_doubt(&enrolled);
         let mut plan = planner.plan;
         plan.history.listed = listing.people.keys().cloned().collect();
         Ok(Self { rosters, ..plan })
@@ -384,6 +389,15 @@ impl<'a> Planner<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Someone who is no admin may list only her own teams.
+    fn note_invites_in_doubt(&mut self, enrolled: &[Enrolled]) {
+        let store = self.rosters.store();
+        let in_doubt = enrolled.iter().map(|it| it.user).filter(|it| {
+            store.user(*it).is_none() && (!self.ids.contains_key(it) || self.renamed.contains(it))
+        });
+        self.plan.in_doubt = store.is_admin(self.operator).then(|| in_doubt.collect());
     }
 
     fn note_namesakes(&mut self, database: &Database, enrolled: &[Enrolled]) -> Result<()> {

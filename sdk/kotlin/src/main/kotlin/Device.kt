@@ -176,6 +176,14 @@ class Device private constructor(private val core: Core) : AutoCloseable {
     /** Makes a code for another device of this user. */
     suspend fun link(validFor: Duration? = null): Invitation = dispatched { core.link(validFor?.toJavaDuration()) }
 
+    /**
+     * Lets in the device that shows this approval code, as another of this user's, and returns the outbox id. With
+     * [replace], an admin approves for that user, who has lost her devices.
+     */
+    suspend fun approveSignIn(service: String, code: String, replace: String? = null): String = dispatched {
+        core.approveSignIn(service, code, replace)
+    }
+
     /** This user's devices, this one included, oldest first. */
     suspend fun devices(): List<UserDevice> = dispatched { core.devices() }
 
@@ -484,6 +492,19 @@ class Device private constructor(private val core: Core) : AutoCloseable {
             options: Options = Options(),
             expecting: ExpectedCode = ExpectedCode.INVITE,
         ) = opened(folder, options) { Core.join(folder.path, code, relays, expecting, it) }
+
+        /**
+         * Enrols a new device with an ID token that has the nonce of [beginSignIn]. After `ApprovalNeeded`, show the
+         * attempt's approval code, and call it again. [lost] asks for an admin's approval.
+         */
+        suspend fun signIn(
+            folder: File,
+            service: String,
+            attempt: SignIn,
+            token: String,
+            lost: Boolean = false,
+            options: Options = Options(),
+        ) = opened(folder, options) { Core.signIn(folder.path, service, attempt, token, lost, it) }
 
         /** Opens a device that was created or joined before. It needs no network. */
         suspend fun open(folder: File, options: Options = Options()) =

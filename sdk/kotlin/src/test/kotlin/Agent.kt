@@ -22,6 +22,9 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
             when (val call = text("call")) {
                 "create" -> opened = Device.create(folder, texts("relays"), text("schema"), text("user"), token())
                 "join" -> opened = Device.join(folder, text("code"))
+                "beginSignIn" -> return beginSignIn().also { attempt = it }.run { listOf(nonce, approvalCode) }
+                "signIn" -> opened = Device.signIn(folder, text("service"), attempt, text("token"))
+                "approveSignIn" -> return device.approveSignIn(text("service"), text("code"))
                 "open" -> opened = Device.open(folder, Options(online = false))
                 "setOnline" -> device.setOnline(text("online").toBooleanStrict())
                 "setOnScreen" -> device.setOnScreen(text("onScreen").toBooleanStrict())
@@ -56,6 +59,8 @@ private class Agent(val folder: File, val scope: CoroutineScope) {
         }
         return null
     }
+
+    private lateinit var attempt: SignIn
 
     private suspend fun log(request: JsonObject) =
         if ("table" !in request) device.rosterLog(request.text("audience"))
