@@ -11,7 +11,10 @@ use crate::{
     marker,
     side_by_side::side_by_side,
     violation::Checked,
-    world::{World, disk::DiskFailure},
+    world::{
+        World,
+        disk::{Disk, DiskFailure},
+    },
 };
 
 const NURSE: usize = 2;
@@ -316,4 +319,32 @@ fn a_scrub_that_a_full_disk_has_cut_short_is_finished_soon_after_there_is_room()
         });
     }
     assert!(cut_short >= 10);
+}
+
+#[test]
+fn a_handover_that_is_forbidden_is_scrubbed_without_waiting_for_a_message() {
+    stage(3, |world, circle| {
+        let has_one = |world: &World| {
+            let database = Disk::holding(world.phones[FOUNDER].disk.image()).connect();
+            let found = "SELECT 1 FROM circlestore__handovers";
+            (database.unwrap().prepare(found).unwrap().exists([])).unwrap()
+        };
+        world.take_offline(NURSE);
+        world.insert(NURSE, &[circle.into()])?;
+        let nurse = world.user(NURSE);
+        world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        (0..2).try_for_each(|_| world.settle())?;
+        assert!(has_one(world));
+        let phone = world.phones[NURSE].device().id();
+        world.change(FOUNDER, |device| device.revoke(&[], &[phone]))?;
+        world.settle()?;
+        (world.phones[FOUNDER].device()).forbid_handovers(&[], &[phone])?;
+        world.phones[FOUNDER].app.syncer.confirm();
+        world.go_on(FOUNDER, Ok(()))?;
+        world.until(|world| !has_one(world))?;
+        world.let_pass(1)?;
+        world.check_scrubbed(FOUNDER)
+    });
 }

@@ -22,7 +22,7 @@ use self::{
 use super::replica::Replica;
 use crate::{
     Result, Tampering,
-    storage::{Database, Durability},
+    storage::{Database, Durability, traces},
 };
 
 /// No further request is sent while so many are unanswered.
@@ -117,7 +117,7 @@ impl Handovers {
         }
         let has_session = replica.session.is_welcome();
         let mut locked = replica.device.lock();
-        locked.write(Durability::Recomputable, |database| {
+        let owes_a_scrub = locked.write(Durability::Recomputable, |database| {
             while let Some(reply) = replies.pop_front() {
                 match self.asked.pop_front().ok_or(Tampering::Nonsense)? {
                     Asked::Delivery(it) => {
@@ -127,9 +127,13 @@ impl Handovers {
                     Asked::Fetch(it) => self.fetching.take(database, replica, it, reply)?,
                 }
             }
-            Ok(())
+            traces::owes_tables(database)
         })?;
         replica.device.announce(locked, []);
+        // The next poll scrubs, and a quiet relay gives no cause for one.
+        if owes_a_scrub {
+            replica.session.wake_by(now_ms);
+        }
         Ok(())
     }
 }
