@@ -34,6 +34,11 @@ const CREATE_UNIQUE: &str = "CREATE UNIQUE INDEX ";
 const CREATE_PLAIN: &str = "CREATE INDEX ";
 
 impl Rows {
+    /// Has the migrations that `other` has abandoned lose at once here too.
+    pub fn learn_abandoned_migrations(&mut self, other: &Self) {
+        (self.abandoned_migrations).extend(&other.abandoned_migrations);
+    }
+
     /// Applies the migration at `position`, with tentative writes undone. The inner error is a
     /// verdict: every reader refuses the same migrations, and a refused one changes nothing.
     ///

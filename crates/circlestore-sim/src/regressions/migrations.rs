@@ -4,9 +4,10 @@ use circlestore::{Audience::Store, CircleId, DatabaseFiles};
 
 use super::{
     NURSE,
-    scene::{FOUNDER, stage},
+    scene::{FOUNDER, play, stage},
 };
 use crate::{
+    mix::Mix,
     side_by_side::side_by_side,
     violation::Checked,
     world::{World, disk::DiskFailure},
@@ -79,6 +80,34 @@ fn a_removal_during_a_migration_purges_both_copies() {
         world.change(FOUNDER, |device| device.remove_members(circle, &[nurse]))?;
         world.let_pass(1_000)?;
         assert!(world.phones[NURSE].disk.has_staging_copy());
+        Ok(())
+    });
+}
+
+#[test]
+fn a_switch_gets_past_a_second_migration_that_is_too_much_work() {
+    let mut mix = Mix::calm();
+    mix.limits.page_bytes = 1 << 18;
+    play(mix, 3, |world, circle| {
+        let admin = world.user(2);
+        world.change(FOUNDER, |device| device.set_admin(admin, true))?;
+        (0..4).try_for_each(|_| world.insert(FOUNDER, &[Store, circle.into()]))?;
+        world.set_rules(NURSE, |rules| rules.in_place_rows = 0);
+        world.settle()?;
+        world.take_offline(NURSE);
+        let join = vec!["(VALUES (1), (2), (3))"; 30].join(", ");
+        // Neither is anchored, so both are in one block.
+        for (phone, table) in [(FOUNDER, "first"), (2, "second")] {
+            let endless = format!(
+                "CREATE TABLE {table} (n PRIMARY KEY); UPDATE patient SET text = 'new';
+                 INSERT INTO {table} SELECT count(*) FROM {join} WHERE hex(zeroblob(100000)) > ''"
+            );
+            world.change(phone, |device| device.migrate(&endless))?;
+        }
+        world.settle()?;
+        world.phones[NURSE].offline_until = 0;
+        world.settle()?;
+        assert_eq!(world.phones[NURSE].disk.numbers()?, [1]);
         Ok(())
     });
 }

@@ -84,7 +84,7 @@ pub fn with_checkpoints(retention: Duration) -> Mix {
     mix
 }
 
-fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
+pub fn play(mix: Mix, users: usize, act: impl FnOnce(&mut World, CircleId) -> Checked) {
     play_freely(mix, in_a_team(users, act));
 }
 

@@ -698,6 +698,7 @@ impl Database {
     /// The app does not see its connection change, so its counters go along.
     fn exchange_rows(&mut self, other: &mut Rows) {
         std::mem::swap(&mut self.rows, other);
+        self.rows.learn_abandoned_migrations(other);
         self.rows
             .replace_counters(other.replace_counters(Default::default()));
         self.connections += 1;

@@ -406,6 +406,14 @@ impl Loader {
             match CopyProblem::of(&error) {
                 Some(CopyProblem::Damaged) => failures::report_damage(replica),
                 Some(CopyProblem::NoRoom) => failures::make_room(replica).and(Err(error)),
+                // The block had a second migration. At the next switch, that loses without being run.
+                None if matches!(
+                    error,
+                    Error::Rows(circlestore_rows::Error::MigrationAbandoned)
+                ) =>
+                {
+                    Ok(())
+                }
                 None => failures::blame(replica, &audiences, None, error),
             }
         })
