@@ -35,10 +35,10 @@ These were decided on paper.
 
 ## What was wrong at first
 
-An independent attack with 21 scenes on the real programs found these.
+An independent attack with 28 scenes on the real programs found these.
 
 - **A staff id that passed to someone else while its invite was unused let him in as her.** The directory warned, and the service knew nothing. Now `directory apply --json` lists such people, and those whom the file lacks, as `in_doubt`, and `hold` withholds their invites.
-  That is why `hold` refuses the CSV. Ending such an invite would need no `hold`, but gives a new user id to anyone whose name changes before she joins. Holding an older file again brings back that file's list.
+  That is why `hold` refuses the CSV. Ending such an invite would need no `hold`, but gives a new user id to anyone whose name changes before she joins. Each list has its time, so an older one clears no doubt. Until the directory has heard that an id has passed on, nothing can tell.
 - **A device could be refused as `TokenReplayed` for good,** if its invite went to her other device. The mark was on the nonce. It is now on the token, and a new login makes the device wait for approval.
 - The service checked its rights only at the start, and kept its invites after it was revoked.
 
@@ -74,7 +74,7 @@ So the service costs about 10 ms at any size, and the rest is the reading of the
 ## Not done
 
 - Swift passes the same story, and was not timed. Nor was Rust apart from the command line. React Native has the calls, and they have not been run.
-- The simulation and the promise check do not sign in. They use the same codes. Tests on real processes mix sign-ins with removals, kills of the service and a restored relay.
+- The simulation does not sign in. It uses the same codes. Tests on real processes mix sign-ins with removals, kills of the service and a restored relay.
 - The command line does not open a browser. It takes a token.
 - One service keeps its invites in one folder. If that is lost, they are renewed when they expire, or after `revoke`.
 - A used invite is deleted from the service's table within a minute, but is not scrubbed from its files as a purged circle is. Twenty seconds after a restart, some were still in the database and its write-ahead log.

@@ -13,6 +13,7 @@ use circlestore::{
 };
 use encoding_rs::Encoding;
 
+pub use self::report::InDoubt;
 use self::{doubt::doubt, report::Report};
 use crate::{
     CommandFailure, Output, Result,
@@ -94,6 +95,7 @@ pub fn run(
 
     let rest = carry_out(device, plan, make_plan, &arguments, &mut report)?;
     report.warn_of(&rest);
+    report.in_doubt = InDoubt::of(&rest);
     if rest.changes_access() {
         report.warnings.insert(0, "The store still differs from the file. Someone may have changed it meanwhile, so run the command again.".into());
     }

@@ -1,8 +1,12 @@
 //! What a run prints.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::SystemTime,
+};
 
 use circlestore::staff::{CircleRemark, Listing, Plan, Remark, Summary};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{
@@ -12,6 +16,29 @@ use crate::{
 
 /// Beyond this many warnings, a person is sent to `--json`.
 const LISTED: usize = 20;
+
+/// The people whose invites `sign-in hold` is to withhold.
+#[derive(Serialize, Deserialize)]
+pub struct InDoubt {
+    pub users: Vec<String>,
+    /// In Unix milliseconds. A run that only finds other names logs nothing, so no position could order the lists.
+    pub at: i64,
+}
+
+impl InDoubt {
+    pub fn of(plan: &Plan) -> Option<Self> {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Some(Self {
+            users: plan
+                .in_doubt
+                .as_ref()?
+                .iter()
+                .map(ToString::to_string)
+                .collect(),
+            at: now.as_millis().try_into().unwrap_or(i64::MAX),
+        })
+    }
+}
 
 pub struct Report<'a> {
     listing: &'a Listing,
@@ -23,8 +50,8 @@ pub struct Report<'a> {
     pub warnings: Vec<String>,
     /// The user ids of earlier invites, by the ids that now go to someone with another name.
     former_users: BTreeMap<String, String>,
-    /// As in the latest plan. `sign-in hold` reads it.
-    in_doubt: Option<Vec<String>>,
+    /// As in the last plan of a run that has been carried out.
+    pub in_doubt: Option<InDoubt>,
 }
 
 impl<'a> Report<'a> {
@@ -59,8 +86,6 @@ impl<'a> Report<'a> {
                 self.former_users.insert(id.clone(), user.to_string());
             }
         }
-        self.in_doubt =
-            (plan.in_doubt.as_ref()).map(|it| it.iter().map(ToString::to_string).collect());
         let known = BTreeSet::from_iter(self.warnings.clone());
         (self.warnings).extend(circles.chain(people).filter(|it| !known.contains(it)));
     }

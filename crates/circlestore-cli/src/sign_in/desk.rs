@@ -13,13 +13,13 @@ use circlestore::{
 use jsonwebtoken::get_current_timestamp;
 
 use super::provider::{LONGEST_USE_S, Login};
-use crate::{CommandFailure, Result};
+use crate::{CommandFailure, Result, directory::InDoubt};
 
 /// An approval sets a sign-in's `sealed`, and its `code` to that code's id.
 /// `used_token` is a hash of the latest token that got a code, and `is_answered` ends with the next login.
 const TABLES: &str = "
   CREATE TABLE IF NOT EXISTS local__held_invite (user TEXT PRIMARY KEY, id TEXT NOT NULL, code TEXT NOT NULL) WITHOUT ROWID;
-  CREATE TABLE IF NOT EXISTS local__in_doubt (user TEXT PRIMARY KEY) WITHOUT ROWID;
+  CREATE TABLE IF NOT EXISTS local__in_doubt (user TEXT PRIMARY KEY, at INTEGER NOT NULL) WITHOUT ROWID;
   CREATE TABLE IF NOT EXISTS local__sign_in (
     user TEXT NOT NULL, slot TEXT NOT NULL, kept_until INTEGER NOT NULL, code TEXT, sealed TEXT, used_token BLOB,
     is_answered INTEGER NOT NULL DEFAULT FALSE, PRIMARY KEY (user, slot)) WITHOUT ROWID";
@@ -57,14 +57,14 @@ impl Desk {
         }
     }
 
-    /// Gives these users' invites to nobody, until it is next called.
-    pub fn withhold(&self, users: &[String]) -> Result<()> {
-        let users = serde_json::json!(users).to_string();
+    /// Gives these users' invites to nobody, until a later list lacks them.
+    pub fn withhold(&self, InDoubt { users, at }: &InDoubt) -> Result<()> {
+        let values = [(*at).into(), serde_json::json!(users).to_string().into()];
         self.device.transaction(|sql| {
-            sql.execute("DELETE FROM local__in_doubt", &[])?;
+            sql.execute("DELETE FROM local__in_doubt WHERE at < ?", &values[..1])?;
             sql.execute(
-                "REPLACE INTO local__in_doubt SELECT value FROM json_each(?)",
-                &[users.into()],
+                "INSERT OR IGNORE INTO local__in_doubt SELECT value, ? FROM json_each(?)",
+                &values,
             )
         })?;
         Ok(())
@@ -206,7 +206,7 @@ fn give_invite(
     nonce: &Nonce,
 ) -> Result<Decision, Error> {
     let held = "SELECT code FROM local__held_invite AS held JOIN circlestore_codes USING (id)
-                WHERE held.user = ? AND held.user NOT IN local__in_doubt";
+                WHERE held.user = ? AND held.user NOT IN (SELECT user FROM local__in_doubt)";
     let Some([Value::Text(code)]) = row(sql, held, &key[..1])? else {
         return Ok(Err(SignInRefusal::NoInvite));
     };

@@ -14,6 +14,7 @@ use serde_json::json;
 use self::desk::Desk;
 use crate::{
     CommandFailure, Output, Result,
+    directory::InDoubt,
     folder::FolderArguments,
     input,
     membership::{save_code, sync_what_it_can},
@@ -86,7 +87,7 @@ pub fn run(folder: &FolderArguments, arguments: SignInArguments, output: Output)
 enum Printed {
     Directory {
         invited: Vec<PrintedCode>,
-        in_doubt: Option<Vec<String>>,
+        in_doubt: Option<InDoubt>,
     },
     Invite(PrintedCode),
 }

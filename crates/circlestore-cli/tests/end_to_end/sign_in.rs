@@ -388,21 +388,28 @@ fn a_leaver_is_refused_by_name_and_a_new_hire_gets_in_once_her_invite_is_held() 
 #[test]
 fn an_unused_invite_is_withheld_while_its_id_has_another_name_or_is_not_listed() {
     let agency = Agency::new(&[]);
-    let withheld_after = |staff: &str| {
-        let printed =
-            (agency.ada).ok(&["directory", "apply", &agency.site.file("staff.csv", staff)]);
+    let apply = |staff: &str, flags: &[&str]| {
+        let file = agency.site.file("staff.csv", staff);
+        agency
+            .ada
+            .ok(&[&["directory", "apply", &file], flags].concat())
+    };
+    let withheld_after = |printed: &Value| {
         let held = (agency.gate).run_with_input(&["sign-in", "hold", "-"], printed.to_string());
         held.ok()["withheld"].take()
     };
+    let earlier = apply(STAFF, &[]);
     for staff in [
         STAFF.replace("Dan", "Zed"),
         STAFF.replace("101,Dan,north,\n", ""),
     ] {
-        assert_eq!(withheld_after(&staff), 1);
+        assert_eq!(withheld_after(&apply(&staff, &[])), 1);
+        assert_eq!(withheld_after(&earlier), 1);
+        assert_eq!(withheld_after(&apply(STAFF, &["--dry-run"])), 1);
         assert_eq!(agency.sign_in("101", "zed").error(), "InviteEnded");
     }
     agency.joined("102", "eve");
-    assert_eq!(withheld_after(STAFF), 0);
+    assert_eq!(withheld_after(&apply(STAFF, &[])), 0);
     agency.joined("101", "dan");
 }
 
