@@ -2,6 +2,8 @@
 
 ## What only many machines can answer
 
+The whole size has run four times. [The fourth](#the-figures-of-run-4) has a verdict for every store, and the current figures.
+
 One machine of 32 cores has run a quarter of this size, with a relay killed. That left these questions.
 
 1. **Do 60 relays, one etcd and one PostgreSQL carry 600,000 devices and 3,000 writes a second, and at what waits?** A quarter took 20 cores with its generators, so the whole needs about 80.
@@ -84,12 +86,82 @@ Questions 2 to 5 were still open, and three more had come up.
 7. **How much of the storm was the generators'?** They get twice the cores.
 8. **Do all 5,000 stores give right answers** through a revocation, a lost machine, and a zone that goes and comes back?
 
+### A second look at run 3
+
+Its records showed that three things above were misread.
+
+- **Most connections failed after their handshake.** In the largest store 227,000 of 295,000 lost connections ended in silence after `Hello`. A relay said `Wait` in each of its queues, but not while it opened a store or asked etcd where the log ends.
+- **The 24 s at the revocation fit the admin's own device.** She is one of that store's two full devices, which make a tenth of its writes. The median write was saved in 60 to 140 ms throughout, but for five seconds with 0.2 to 0.9 s,
+  when the new key arrived. Devices of the whole cluster then made 30,000 greetings, and 40 of the 60 watches ended.
+- **The relays' machines were nearly full too.** The 116 cores included the zone that was cut off. The machines that were left had 76, and about 60 cores were busy in all.
+
+### What changed
+
+These were made together, along with larger machines, so **none is measured by itself**.
+
+| change | instead of |
+| --- | --- |
+| A device's patience and pause double with every third relay that fails. | Doubling at each failure. Three quick refusals during an election would then make a writer wait 3 s or more at the next silent relay. With three relays nothing changes. |
+| In a cluster of more than three relays, a device that is off screen with nothing to send pauses up to 30 s longer. A write ends the pause. | Doing so everywhere. A small deployment's revoked phones would purge later after each restart, for no gain. |
+| A relay says `Wait` while a greeting waits for its store, for up to 5 s. It does so only if another greeting has got past that step in the last half second. | Always saying it, which would keep devices on a relay that has lost etcd. |
+| After 750 ms the probe of PostgreSQL also asks on the connections for writes. | A third pool. Sixty relays would then need 180 of the 160 connections that they share. |
+| The lab's light devices take those times from the library, and allow each step of a connection the whole patience. | 1.5 s for all four steps, which was stricter than any real device. |
+
+**Not built: refusing greetings early.** A relay already puts greetings ahead of handshakes, skips the handshake of a device that has left, and redirects before `Hello`. A refusal would send the device to a relay that is no home of its store, and must open it.
+
+## The figures of run 4
+
+The machines were as before, but the relays' had 6 cores, so that the tunnels had their own, and all 32 generators had 8. That is 460 cores. The stores were founded anew, with the largest one's keeper, in 13 minutes.
+The load lasted 210 s. 40 users were revoked at second 50, and a relays' machine was destroyed at 87. The zone with etcd's leader and a PostgreSQL standby was cut off at 108, and came back at 158.
+
+**All 5,000 stores were checked, and none had a violation.** They had 600,000 devices, 125,000 of them on screen, and made 612,000 writes. The relays saved about 2,800 a second. **Every target for a wait was missed.** It is one run.
+
+| phase, by second | saved p50 / p99, ms | visible p50 / p99, ms | longest wait, s | longest without the largest store, s |
+| --- | --- | --- | --- | --- |
+| warming up, 10 to 20 | 42 / 787 | 64 / 169 | 1.6 | 1.6 |
+| steady, 20 to 48 | 27 / 140 | 50 / 191 | 1.0 | 1.0 |
+| revocations, 48 to 80 | 31 / 365 | 58 / 6,390 | 9.6 | 1.0 |
+| a machine is destroyed, 86 to 100 | 76 / 361 | 118 / 1,350 | 4.0 | 2.4 |
+| a zone is cut off, 106 to 120 | 192 / 2,820 | 353 / 3,180 | 12 | 12 |
+| it stays away, 120 to 156 | 83 / 1,860 | 122 / 1,930 | 8.2 | 8.2 |
+| it comes back, 156 to 180 | 599 / 10,700 | 840 / 42,800 | **160** | 84 |
+| the rest of the load | 562 / 18,500 | 701 / 39,600 | 118 | 88 |
+
+The relays took 34 cores in the steady phase, against a target of 48, and etcd 4.5. The generators' threads were 6 ms late at p99 over the whole run, and their writes 8 ms.
+
+- **The cut started no storm.** There were 38,000 greetings in one second, 4,000 in the next, and under 2,000 a second until the zone came back. Run 3 had 20,000 a second for minutes.
+- **The return started none either, but the cluster had not recovered when the load ended 52 s later.** The mean append to etcd went from about 90 ms to 540 ms. The zone's relays were homes again at once, though each was 50 s behind in some 340 stores.
+  Its standby could not catch up, and was copied anew, 9 GB, from the machine that also holds an etcd member. From second 188 the other relays moved 7,500 devices a second back. Which of these costs most was not separated.
+- **The revocation among 65,000 devices** held up a few writes for 9 s, in the pattern of its author's own. The store's median write took 33 to 52 ms meanwhile, and 318 ms in the second when the key arrived, with 1.5 s at worst. No wave of greetings followed.
+  No change was aimed at this, so the gain is probably the machines'.
+- No surviving relay logged that it was cut off from PostgreSQL.
+
+In a store of 16,000 devices on one busy machine, a revocation held up its author for 2.3 s. A profile gave 1.8 s of processor time to the wraps, on all cores, and 0.5 s to `revoke_with`, which reads every roster from the database again.
+
+## Three shorter runs
+
+These used the same relays and stores, without the largest store's devices. Each ran once, and checked every store that took part, with no violation.
+
+| relays | devices | writes a second | what was done | saved p50 / p99, ms | visible p50 / p99, ms | relays' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| 30 | 266,000 | 1,110 | nothing | 11 / 75 | 17 / 107 | 9.6 |
+| 60 | 535,000 | 2,230 | nothing | 17 / 125 | 22 / 226 | 19.9 |
+| 60 | 535,000 | 2,220 | the zones were 30 ms apart, in the same run | 72 / 195 | 75 / 533 | 17.8 |
+| 60 | 535,000 | | a zone's relays were cut off, but not its engines | 34 / 1,720 | 49 / 1,890 | |
+| 60 | 535,000 | | the first 25 s after they came back, 50 s later | 84 / 3,200 | 119 / 5,280 | |
+| 60 | 535,000 | | the next 36 s | 31 / 330 | 42 / 558 | |
+
+- **Twice the relays carried twice the devices on 2.1 times the cores, but not at the same waits.** The p99 about doubled. Neither size was pushed to its limit, so the target of 1.8 times the devices is not shown.
+- **With zones 30 ms apart, the median write is saved in 72 ms,** against a target of 65. The mean append went from 11 to 45 ms, which is one round trip. Most devices' relays are in another zone than the sequencer, which would explain the rest.
+- **When only relays come back, the longest wait is 10 s,** and appends are quick again in about 12 s. So run 4's minutes need the engines' return, or the largest store, or both.
+
 ## What is left
 
-- **A storm of reconnections feeds itself.** A device gives a relay 1.5 s, and then tries the next at once. Its patience grows only after all of up to 14 relays have failed. Once handshakes queue for longer than that, all the work is wasted:
-  20,000 greetings a second went on for minutes. The lab's share of this is large and was not separated. Its 20 machines were full, each making the handshakes of 27,000 phones, while the relays used 45 of their 116 cores.
-  But the six relays that devices had been given were pressed too. Try a patience that grows with each failure, a first pause of up to 30 s for a resting device, and then twice the generators.
-- **A new key for the largest store sends 6 MB from etcd to each of 60 relays.** Each needs only its own devices' wraps.
-- **A relay with one connection for reads can take itself for cut off from PostgreSQL.** Three did so while they served the largest store's founder. The likely cause is that the probe waits behind long reads.
-- Before run 3, one device of one store did not connect within two minutes, and another shard was still connecting after four. Both connected when their shards were started again. Neither was traced.
-- **Not run:** twice the relays on twice the cores, zones 30 ms apart, and receipts that wait for a cluster's mirror.
+- **A relay that comes back is a home before it has caught up.** Its lease could decline its stores until each is level, as it does for a large store that it is opening. The relays could also share one budget for moving devices back.
+- **A standby that was away for 50 s is copied anew.** PostgreSQL wrote about 25 MB of WAL a second, and keeps 1 GB. Try keeping more, and giving etcd machines of its own.
+- **A device that rests on a lost relay finds out when it next writes,** and that write waits 1.5 s. This is the likely p99 while a zone is away.
+- **A revocation holds up its author,** since her device wraps the key inside its sync loop. **The 6 MB of wraps still go to each of 60 relays.** A watch is given up after 1 s without a whole message, and a follower that is behind
+  reads the batch again. Keeping wraps beside the batch, by recipient, would end both, and changes etcd's format.
+- **The steady p99** is about three times its target for saving, and was not traced.
+- Before run 3, one device of one store did not connect within two minutes. That was not traced, and did not happen in the four later runs.
+- **Not run:** a zone that holds PostgreSQL's primary, since run 1, and receipts that wait for a cluster's mirror.
