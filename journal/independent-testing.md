@@ -185,3 +185,41 @@ The earlier attempt at retiring had lost rows in the same way, and had leaked a 
 **Arguments that no design avoids a bug.** Those for known-5 and known-46 hold: the two histories leave the same bytes. That for known-42 does not, since it names a design that would end it.
 
 **Not attacked:** any of this in a browser or through an SDK, the PostgreSQL copy of retired rows, and dishonest devices or relays. Nor were the changes for 600,000 devices at a size at which they act, the slower heartbeats, or the fix of seed 2136.
+
+## Sign-in, and the last fixes
+
+One tester, a model that wrote none of the product, attacked sign-in on the real programs before it was merged, and the fixes as they were. Its provider was a mock that signs any claims.
+
+| part | tried | finds | open |
+| --- | --- | --- | --- |
+| sign-in | 28 scenes, one of them with 34 bad tokens and staff ids | 1 leak, and 2 ways to undo its first fix. 1 device that could never sign in again. 4 smaller. | |
+| numbering a migration that states no number | 2 scenes | 1 wrong answer, which the fix had caused | |
+| staff ids, older apps, changed-back values | the 149 earlier scenes, before and after | 0 new | an acceptance's conflict that needs a flag |
+| archives in the log (known-47) | 15 scenes | 0 | |
+| scrubbing by zeroing | 7 purges and 4 dropped columns, with kills; about 80 attempts on `sqlite_dbpage` | 0. A query of archives can read the pages of its own scratch database. | |
+| references with few values | 7 scenes | The founder's query plan differed from every other device's. Its author had just found that too. | |
+
+**The leak was between two features.** The directory doubts a staff id that comes with another name, and gives its user nothing more. But her unused invite stayed good, and the service gave it to whoever logged in with that id.
+The newcomer became her, and read a circle that no file listed him in. Without sign-in only she had had that code. The service now withholds such invites. At first an older run's output, or a dry run's, released them again.
+
+**A guard against replays locked honest devices out.** A device that had been sent an invite and had not used it, because the answer was lost or her other device was quicker, was refused for good, even with a new token.
+
+**A fix made a wrong answer.** To let tools migrate a numbered store, any migration that stated no *higher* number got the next. So a file that was run twice converted its column twice, where it had been refused. Its test had been replaced along with the rule.
+Now only a migration that states no number gets one. The mistake was on the main branch for 19 minutes.
+
+**Arguments that no design avoids a bug.** Three hold: for an archive that is older than the retention and than every backup, for a dropped column in an older app, and for one in an open hand-over.
+That for known-42 holds for its own history, once it rests on P131 in place of P81. It does not cover the simpler history that the bug's script stages, so the bug stays open. So does the deleted row in an older app.
+
+**Changed tests.** Running the simulation's sweeps on several threads, and keeping some suites' files in memory, makes none looser. The test of staff ids is stricter.
+The story of shared files is looser in one case, rightly: whoever has failed to share a file may list it as `unshared`, with none of its bytes, as P165 requires. That of late writes now follows a value through a swap of columns, and still allows one result for each order.
+
+**The promise check,** always with `--strict`:
+
+| code | servers | writes | faults of servers, of devices | result |
+| --- | --- | --- | --- | --- |
+| 9d8351e6 | cluster | 1,869 | 18, 259 | Nothing was broken. |
+| sign-in's branch | embedded | 799 | 4, 70 | Nothing was broken. The story of sign-in held in 11 stores. |
+| a8d1b720, `--storm --redirects` | six relays in three zones | 1,416 | 18, 301 | P45's exception arose 14 times, for copied devices. |
+| 12a915b4, `--mirror` | embedded | 507 | 5, 103 | P45's exception arose once, as `NoVerdict`. P154 failed by the check's own mistake: it took a new field of the directory's output for a change. |
+
+**Not attacked:** sign-in through an SDK, in a browser or over TLS, and with a dishonest service. Nor were the changes for 600,000 devices at a size at which they act.

@@ -121,7 +121,8 @@ class HostedStore(DefaultStore):
             self.note("memberships in which a store and its directory differ", [it for it in {*found, *wanted} if found.count(it) != (it in wanted)])
             users = [it for it, in self.ben.rows("SELECT name FROM circlestore_users UNION ALL SELECT name FROM circlestore_codes") if it.startswith("p")]
             self.note("users in which a store and its directory differ", [it for it in {*users, *staff} if users.count(it) != (it in staff)])
-            self.note("what a repeated directory changes", [name for name, it in ada.insist(*words).items() if it])
+            # `in_doubt` describes the store, and counts no change.
+            self.note("what a repeated directory changes", [name for name, it in ada.insist(*words).items() if it and name != "in_doubt"])
             leaver, mover = dice.sample(sorted(staff), 2)
             del staff[leaver]
             staff[mover], staff[f"p{100 + day}"] = draw(), draw()

@@ -16,13 +16,14 @@ import files
 import handovers
 import hosting
 import old_apps
+import sign_in
 import retiring
 from keys import NEVER_PASSED, Place
 from loss import Loss
 from model import CODES, ONTO_PRESENT_ROWS, STORE_PARENTS, Model, filled, footprint, parent_of, plain, reference, tidy
 from undos import Undos, UnknownRows, rows_written
 
-ANSWERS = defaults.ANSWERS | hosting.ANSWERS | handovers.ANSWERS | old_apps.ANSWERS
+ANSWERS = defaults.ANSWERS | hosting.ANSWERS | handovers.ANSWERS | old_apps.ANSWERS | sign_in.ANSWERS
 ACCUSATIONS = {"RelayTampered", "RelayRolledBack", "Diverged", "Malformed", "DatabaseDamaged", "StagingCopyDamaged", "UnknownStore"}
 CRASHES = {"(crashed)", "(hung)", "Crashed", "StorageFailed", "SystemFailed", "DiskFull", "CommitInDoubt"}
 REFUSALS = {"DuplicateKey", "UniqueTaken", "CheckFailed", "ParentMissing", "RowStillReferenced", "NotAMember", "NotPermitted", "AccessLost", "CircleClosed", "(killed)"}

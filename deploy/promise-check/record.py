@@ -27,6 +27,7 @@ from model import CODES, STORE_PARENTS, reference
 from old_apps import OldAppStore
 from retiring import RetiringStore
 from servers import Cluster, Embedded
+from sign_in import SignInStore
 from wire import Wire
 
 HERE = Path(__file__).parent
@@ -618,7 +619,7 @@ class Run:
         threads += [self.thread(it.name, self.keep, it) for it in self.keepers]
         threads += [self.thread("admin", self.administer), self.thread("boss", self.manage)]
         threads += [self.thread("defaults", self.use_defaults), self.thread("hosting", self.host_stores), self.thread("files", self.share_files)] if not self.control else []
-        stories = {HandoverStore: HandoverStore.hand_over, RetiringStore: RetiringStore.retire_meanwhile, OldAppStore: OldAppStore.stay_behind}
+        stories = {HandoverStore: HandoverStore.hand_over, RetiringStore: RetiringStore.retire_meanwhile, OldAppStore: OldAppStore.stay_behind, SignInStore: SignInStore.sign_in}
         threads += [self.thread(kind.__name__, self.tell, kind, [[story]]) for kind, story in stories.items() if not self.control]
         threads += [self.thread("old backup", self.back_up_early)] if self.restores and not self.is_trimmed else []
         for thread in threads:
