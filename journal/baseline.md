@@ -4,7 +4,7 @@
 benchmark before it. Later commits are measured against it with the same command and the same workload file:
 
 ```sh
-./run bench        # workloads/bench.toml; docs/internals/fleet.md defines each figure
+./run bench        # workloads/bench.toml; workloads/README.md defines each figure
 ```
 
 Three runs of that commit, on a 32-core virtual machine that was also compiling (load average 7 to 15). Each cell is

@@ -146,7 +146,7 @@ P45 still holds only with the documents' exception. In most runs some writes on 
 **The additions can fail.** Failed syncs showed probe-1 before its fix. With a fix undone, `--keys` showed rows-7 and admitted-8, and `--reset` showed admitted-1. That takes the right migration or late write: rows-7 escaped 7209 and 7211, and admitted-8 escaped 7210.
 `--sdk` and the relay's failed syncs have not been shown to find a bug. With `--falsify` the check noticed all 23 lies for which the record of 7215 gave an occasion.
 
-**Churn, a join reload and a mass reconnect** ran in [the lab](../docs/internals/fleet.md) at 1445309d, with release builds, against the nine-process cluster. The lab's checker found no violation in any. The machine was overloaded, so the waits mean nothing.
+**Churn, a join reload and a mass reconnect** ran in [the lab](../workloads/README.md) at 1445309d, with release builds, against the nine-process cluster. The lab's checker found no violation in any. The machine was overloaded, so the waits mean nothing.
 
 | workload | seed | devices; of those, full | log entries | what happened | faults of nodes |
 | --- | --- | --- | --- | --- | --- |

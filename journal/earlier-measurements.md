@@ -114,7 +114,7 @@ Most of the gap to plain SQLite is in the design: the app's statements run and a
 
 ## A phone at full size
 
-These figures are from [`./run phone --size full`](../docs/internals/phone.md) at f32f8eb: 2 million rows and a million writes a day, in an encrypted folder on a virtual disk. The link is TLS over
+These figures are from [`./run phone --size full`](../workloads/README.md) at f32f8eb: 2 million rows and a million writes a day, in an encrypted folder on a virtual disk. The link is TLS over
 real TCP (BBR) at 70 ms, 18 Mbit/s and 0.3% loss. The floor is the longer of a bare download and plain SQLite making the net changes. Every phone ended with plain SQLite's rows.
 
 **Each is a single run**, except that one of 12 minutes is the median of three. The machine had 32 cores and no other user. Most cases ran one at a time, while a store was built
@@ -173,7 +173,7 @@ These are about [the figures of f32f8eb](#a-phone-at-full-size). The timelines b
 ## The fleet on separate machines
 
 Each row is `workloads/NAME.toml` at full size: 2 million rows, 8,000 circles, 400 writes a second and 30,000 devices, 300 of them full and on disk. All used TLS, the
-clustered engine and default settings. **Each is a single run of 35 to 90 s**, which is shorter than the files say. No run that finished had a violation. [Fleet](../docs/internals/fleet.md) explains the figures.
+clustered engine and default settings. **Each is a single run of 35 to 90 s**, which is shorter than the files say. No run that finished had a violation. [Fleet](../workloads/README.md) explains the figures.
 
 The code was bb502f5 with [five later changes](#the-fleet-on-200-machines), on 200 virtual machines. Three of four cores ran etcd and PostgreSQL, and 20 of three cores
 a relay each. 166 of one core ran 180 devices each, and the rest built the stores. The round trip of about 2 ms is not subtracted from any wait.

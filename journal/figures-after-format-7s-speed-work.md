@@ -47,7 +47,7 @@ The phone's targets are for 2 million rows, and these runs had 399,000. So a nig
 ## Method
 
 The commits ran alternately, old first, three times each, with no warm-up. The machine had 32 AMD EPYC cores, an ext4 disk and BBR. Both were release builds with thin link-time optimisation and no debug information.
-The old commit [borrowed the workloads](../docs/internals/phone.md#measuring-an-older-commit). A run had three steps:
+The old commit [borrowed the workloads](../workloads/README.md#a-phone). A run had three steps:
 
 ```sh
 LIMIT=115 workloads/figures hard:0-5 realistic:6-11 hard-small:12-15 realistic-small:16-21 supervisor:22-27

@@ -2,7 +2,7 @@
 
 **The problem.** The fleet's good figures came from light devices on their relay's own machine and from full devices in memory. Its p99 covered only apps
 that were current, without saying how many those were. A write that came by a checkpoint was timed nowhere, a session that ended before it was current was
-dropped, and a lost shard hung the run. [The fleet's page](../docs/internals/fleet.md) describes the lab as it is now, and
+dropped, and a lost shard hung the run. [The fleet's page](../workloads/README.md) describes the lab as it is now, and
 [the full-size run](earlier-measurements.md#the-fleet-on-separate-machines) has the figures.
 
 ## Decisions

@@ -1,4 +1,4 @@
-//! A fleet's workload file. `docs/internals/fleet.md` explains each setting.
+//! A fleet's workload file. `workloads/README.md` lists the settings.
 
 use std::collections::BTreeMap;
 

@@ -108,7 +108,7 @@ fn by_class<T>(figure: impl Fn(Class) -> T) -> ByClass<T> {
         .collect()
 }
 
-/// `docs/internals/fleet.md` explains each figure.
+/// `workloads/README.md` explains the main figures.
 #[derive(Debug, Serialize)]
 pub struct Report {
     workload: String,

@@ -30,7 +30,7 @@ pub struct Arguments {
     json: bool,
 }
 
-/// `docs/internals/many-stores.md` explains each figure.
+/// `workloads/README.md` explains the main figures.
 #[derive(Serialize)]
 pub struct Report {
     stores: usize,

@@ -20,7 +20,7 @@ const LEAST_DEVICES: u32 = 3;
 /// A write that updates or refers to a row needs some to choose from.
 const LEAST_ROWS: i64 = 8;
 
-/// The `[stores]` table. `docs/internals/many-stores.md` explains each setting.
+/// The `[stores]` table. `workloads/README.md` lists the settings.
 #[derive(Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Division {
