@@ -4,7 +4,7 @@
 also left a file of 1.4 to 2.2 times the plain size, and a failure half way left half a store.
 
 All figures are from `circlestore-lab import` and `circlestore-lab sizes`, on 32 cores at a load of 45 to 90 from other work, with the relay on the same
-machine. [Performance](../docs/internals/performance.md#importing-and-the-size-of-a-folder) has the tables.
+machine. [Performance](#importing-and-the-size-of-a-folder) has the tables.
 
 ## Where the first rows go
 
@@ -27,7 +27,7 @@ leaves one entry there, and chunks that expire. The copy is one transaction, so 
 
 The target was three times plain SQLite's copy, and there are two such copies. With foreign keys on, `INSERT … SELECT` inserts and checks each row, as an
 import must. The import takes 0.4 times that where tables have indexes and references. With foreign keys off, SQLite moves whole records of tables and
-indexes without decoding one. The import at first took 4.4 to 7.5 times that, and now takes **3.2 to 3.5 times** at a load of 45 to 70. **That is still a miss.** The command line, with its quicker allocator, [does better](../docs/internals/performance.md#importing-and-the-size-of-a-folder).
+indexes without decoding one. The import at first took 4.4 to 7.5 times that, and now takes **3.2 to 3.5 times** at a load of 45 to 70. **That is still a miss.** The command line, with its quicker allocator, [does better](#importing-and-the-size-of-a-folder).
 
 | what a profile showed | change |
 | --- | --- |
@@ -95,3 +95,33 @@ Three threads that never wait for each other are simpler, but were not clearly f
 
 A device now keeps its latest write for [a restore](restarts.md), however large. In a test of 6 MB whose last write has 1.5 MB, that write takes 369 pages, and the folder is
 1.3003 times the plain file. That test's limit was raised from 1.3 to 1.31. Dropping the write would meet the target, at the risk of losing it in a restore.
+
+## Importing, and the size of a folder
+
+These figures are from before format 7.
+`circlestore-lab import` times [an import](../docs/guide/existing-apps.md#import-the-database) until its rows are on a relay, beside plain SQLite's `INSERT … SELECT` into the same
+schema. These are for a million rows, on 32 cores at a load of 45 to 70, with the relay on the same machine. Each is the median of three.
+
+| database | import | plain, foreign keys on | plain, foreign keys off | peak memory | a second device joins | size, on each |
+| --- | --- | --- | --- | --- | --- | --- |
+| integer keys, a reference, three indexes | 4.0 s | 12.0 s (0.3×) | 1.2 s (**3.5×**) | 61 MB | 6.5 s | 0.97×, 1.01× |
+| one table with no index | 2.6 s | 0.7 s (**3.9×**) | 0.7 s (**3.5×**) | 52 MB | 2.8 s | 1.00×, 1.00× |
+| the first, with random text keys | 7.0 s | 20.0 s (0.4×) | 2.2 s (**3.2×**) | 57 MB | 10.8 s | 0.96×, 1.01× |
+| the second, with an FTS5 index | 4.5 s | 2.8 s (1.6×) | 2.8 s (1.6×) | 49 MB | 5.9 s | 1.00×, 1.00× |
+
+The target is three times plain SQLite. **It is missed here against a copy that moves whole records without checking them.** The import uses several threads and
+that copy one, so a busy machine slows the import more.
+
+The command line has a quicker allocator than the lab. `circlestore init --from` itself, against that same copy, took 2.1 and 2.1 times as long for the first database, 2.5 and 2.6 for the second,
+and **3.1** and **3.3** for the third. Each is the median of three, with the source in memory, at a load of about 80.
+
+`circlestore-lab sizes` writes 10 MB offline, or 20 MB with a key, syncs, and lets a second device join. Each figure is the larger of the two folders over plain SQLite's file,
+without a key and with one. The target is 1.3. The figures leave out the copy of its own writes that the writer keeps for the retention.
+
+| bytes in a row | 100 | 1,200 | 3,000 | 6,000 | 10,000 |
+| --- | --- | --- | --- | --- | --- |
+| integer key | 1.18; 1.03 | 1.04; 0.91 | 1.02 | 1.03 | 1.03; 1.00 |
+| text or `uuid7()` key | 1.02; 0.97 | 1.02; 0.94 | 1.02 | 1.02 | 1.02; 1.01 |
+| in a circle | 1.02; 1.17 | 1.05; 0.70 | 1.03 | 1.03 | 1.03; 1.29 |
+
+An encrypted folder keeps old pages until it is [merged](../docs/internals/page-file.md), so its size rises and falls. One of over 256 MB that never stays connected can reach **1.75**.

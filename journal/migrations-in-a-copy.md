@@ -63,3 +63,17 @@ Five more failed after that. A session that passes over blocks took a device wit
 - A browser has one thread for queries and syncing, so a copy gains it nothing until the fold's loops can stop between slices.
 - A switch makes a feed's audiences stale, and a consumer would miss the writes that follow. So a device that feeds one migrates in place.
 - The switch ends the session, so each device greets its relay again.
+
+## Three alternating runs
+
+`migration_wait 400000 drop plain` and `circlestore-lab bench --set bench.visible_writes=900` ran on 32 idle cores.
+
+| | 064a63d9 | 8f56fea3 |
+| --- | --- | --- |
+| the app's longest wait during the migration, ms | 2,679, 2,568, 3,361 | 42, 26, 24 |
+| its whole time, s; memory, MB | 2.7, 2.6, 3.4; 36 | 3.9, 5.7, 5.4; 116 |
+| writes applied a second | 8,089, 7,467, 5,869 | 9,730, 7,426, 7,712 |
+| over plain SQLite's | 0.23, 0.24, 0.25 | 0.35, 0.31, 0.31 |
+| a local commit over plain SQLite's | 2.02, 1.98, 1.89 | 2.22, 2.08, 2.09 |
+| visible p99, ms | 4.9, 6.2, 10.3 | 6.1, 6.7, 7.4 |
+| the worst overhead, bytes | 182 | 198 |

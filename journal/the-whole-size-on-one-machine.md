@@ -37,3 +37,13 @@ One run of the same command, on another such machine, had no violation. The gene
 | the slowest first install | 158 s | 165 s |
 
 The target for the first is 0.1 s. The slowest loads of a circle have got slower. They and the slowest install [have since been traced](large-stores-and-small-circles.md).
+
+## The other failures, at a494ab02
+
+Each is one run of the same command, with no violation.
+
+| workload | full devices | result |
+| --- | --- | --- |
+| `reconnect` | 9 | Visible p99 was 1.30, 1.34 and 1.43 s, and saved p99 0.76 s. All were current in 45 s, and the longest wait was 5.3 s. |
+| `join-reload` | 9 | Visible p99 was 105, 101 and 116 ms, and saved p99 56 ms. The circle loaded in 11 s. |
+| `machine-dies` | 12 | The longest wait was 1.8 s. |

@@ -38,6 +38,21 @@ In the second column the supervisor made 535 of the 737 slow writes. **The targe
 
 Single runs of two other cases did not move. The burst's longest wait was 32 s. The calm peak on one core for each relay had a visible p99 of 76 ms for the store's writes, and 28 ms for the circles'.
 
+## Three alternating runs
+
+These have link-time optimisation and no trace, on 32 idle cores. None had a violation. Each commit ran its own generator, so the gain includes the generator's.
+
+| | 064a63d9 | 9d8351e6 |
+| --- | --- | --- |
+| visible p99, the worst class, s | 33.3, 32.3, 41.5 | 2.1, 1.9, 1.2 |
+| saved p99, s | 13.4, 20.2, 3.6 | 2.4, 2.6, 2.0 |
+| saved p50, ms | 11.7, 12.0, 13.9 | 21.0, 20.3, 22.4 |
+| the longest wait, s | 42.5, 41.7, 44.1 | 14.8, 10.2, 5.7 |
+| half are current, s | 47.5, 46.6, 50.3 | 22.2, 22.1, 19.1 |
+| all are current, s | 67.6, 63.4, 62.7 | 53.1, 43.0, 43.7 |
+
+The median write is saved 9 ms later than it was.
+
 ## What failed
 
 - **Verifying queued entries in the class of greetings.** They then starved the handshakes, and made the relay look pressed, which slowed their own admission sixteenfold.
