@@ -233,6 +233,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | page | status |
 | --- | --- |
 | [Plain words](plain-words.md) | current |
+| [A newcomer's trial of the shortened manual](a-newcomers-trial.md) | current |
 | [Giving state one owner](one-owner.md) | current |
 | [The layers of syncing](layers-of-syncing.md) | current |
 
