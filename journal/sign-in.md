@@ -68,12 +68,13 @@ Each cell below is the median and the worst of three sign-ins, up to a current d
 | Chromium | 1.2, 1.4; 1.2 | 2.0, 2.3; 2.0 | 10.6, 10.9; 10.8 |
 | Python | 0.11, 0.27; 0.17 | 0.53, 0.55; 0.48 | 5.1, 5.1; 4.8 |
 | Kotlin | 0.20, 0.21; 0.20 | 0.59, 0.62; 0.55 | 4.4, 5.4; 4.8 |
+| Rust, in a later development build | 0.37, 0.45; 0.31 | 0.62, 0.66; 0.61 | not run |
 
 So the service costs about 10 ms at any size, and the rest is the reading of the roster that any join has.
 
 ## Not done
 
-- Swift passes the same story, and was not timed. Nor was Rust apart from the command line. React Native has the calls, and they have not been run.
+- Swift passes the same story, and was not timed. React Native has the calls, and they have not been run.
 - The simulation does not sign in. It uses the same codes. Tests on real processes mix sign-ins with removals, kills of the service and a restored relay.
 - The command line does not open a browser. It takes a token.
 - One service keeps its invites in one folder. If that is lost, they are renewed when they expire, or after `revoke`.
