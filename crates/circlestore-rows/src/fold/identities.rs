@@ -37,9 +37,9 @@ pub(super) struct Identified {
     /// The keys that its rows come to. They are recorded as soon as the rows are written.
     #[serde(skip)]
     pub(super) arrivals: BTreeMap<Key, Born>,
-    /// The keys of the rows that it merges inserts into, each with what the insert would have been born as.
+    /// The keys of the rows that it merges inserts into, each with what the inserts would have been born as.
     #[serde(skip)]
-    merged: BTreeMap<Key, Born>,
+    merged: BTreeMap<Key, Vec<Born>>,
     /// By primary key, what the rows were that it deletes, replaces or takes a reference from.
     pub(super) former: BTreeMap<Key, Identity>,
 }
@@ -53,6 +53,8 @@ pub(super) struct Naming<'a> {
     arrivals: BTreeMap<Key, (Born, Option<Key>)>,
     /// The same, for the inserts that are merged into rows.
     merged: BTreeMap<Key, (Born, Option<Key>)>,
+    /// By its new primary key, the earlier merged inserts that a row takes along.
+    taken_along: BTreeMap<Key, Vec<Born>>,
     /// The keys that stay with a row whose primary key the part updates, or that it hands over.
     pub(super) following_their_rows: BTreeSet<Key>,
     /// What the changes have named, where their rows may yet be set aside.
@@ -67,6 +69,7 @@ impl<'a> Naming<'a> {
             present: part.identities.present.iter().copied().collect(),
             arrivals: BTreeMap::new(),
             merged: BTreeMap::new(),
+            taken_along: BTreeMap::new(),
             following_their_rows: BTreeSet::new(),
             written: BTreeMap::new(),
         }
@@ -176,11 +179,14 @@ impl Fold<'_> {
         let left =
             (merged.edits.iter()).flat_map(|it| self.tables.keys_given_up(self.position, it));
         let left = Vec::from_iter(left.filter(|it| !arrivals.contains_key(it)));
-        let arrivals = arrivals.iter().map(|(key, born)| (key, Some(*born)));
-        let changed = left.iter().map(|it| (it, None)).chain(arrivals);
+        let inserts = std::mem::take(&mut identified.merged);
+        let unmerged = arrivals.iter().filter(|it| !inserts.contains_key(it.0));
+        let unmerged = unmerged.map(|(key, born)| (key, Some(*born)));
+        let changed = left.iter().map(|it| (it, None)).chain(unmerged);
         let mut revisions = self.tables.set_borns(audience, changed)?;
-        for (key, insert) in std::mem::take(&mut identified.merged) {
-            revisions.extend(self.tables.note_merged(audience, &key, insert)?);
+        for (key, inserts) in &inserts {
+            let arrival = arrivals.get(key).copied();
+            revisions.extend(self.tables.note_merged(audience, key, arrival, inserts)?);
         }
         Ok(revisions)
     }
@@ -305,10 +311,16 @@ impl<'a> RowMerge<'a> {
             if from == to {
                 continue;
             }
-            if let Some((born, _)) = naming.arrivals.get_mut(&to)
+            // The author's queued writes name the row by whichever of its names she knew, moved to the new key.
+            if let Some((born, _)) = (naming.arrivals.get_mut(&to)).or(naming.merged.get_mut(&to))
                 && !naming.predates_identities
             {
-                *born = tables.born(audience, &from)?.moved(&from, &to);
+                let names = tables.names(audience, &from)?;
+                *born = names.born.moved(&from, &to);
+                if !names.merged.is_empty() {
+                    let moved = names.merged.iter().map(|it| it.moved(&from, &to));
+                    naming.taken_along.insert(to.clone(), moved.collect());
+                }
             }
             for (_, value) in tables.other_values(table, at, &old) {
                 if let Some((born, Some(owner))) = naming.arrivals.get_mut(&value)
@@ -396,7 +408,8 @@ impl<'a> RowMerge<'a> {
                 arrivals.insert(key, born);
             }
         }
-        let mut merged = BTreeMap::new();
+        let mut merged = naming.taken_along;
+        merged.retain(|key, _| self.rows.get(key).is_some_and(|it| it.new.is_some()));
         for (key, (born, owner)) in naming.merged {
             let edit = self.rows.get(owner.as_ref().unwrap_or(&key));
             let row = edit.and_then(|it| Some((it.table, it.new.as_ref()?)));
@@ -405,7 +418,7 @@ impl<'a> RowMerge<'a> {
                 owner.is_none() || values.any(|it| it == key)
             };
             if row.is_some_and(has_key) {
-                merged.insert(key, born);
+                merged.entry(key).or_default().push(born);
             }
         }
         Ok(Some(Identified {

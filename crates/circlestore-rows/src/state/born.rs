@@ -122,18 +122,24 @@ impl<'a> Tables<'a> {
         Ok((old != new).then_some(Revision { row, old, new }))
     }
 
-    /// Has the row with this key answer to an insert that has been merged into it.
+    /// Has the row with this key answer to inserts that have been merged into it. `arrival` is its `Born`, if it is new to the key.
     pub(crate) fn note_merged(
         &self,
         audience: Audience,
         key: &Key,
-        insert: Born,
+        arrival: Option<Born>,
+        inserts: &[Born],
     ) -> Result<Option<Revision>> {
-        let (row, mut names) = (record(audience, key), self.names(audience, key)?);
-        if names.any(|it| it == insert) {
+        let (row, before) = (record(audience, key), self.names(audience, key)?);
+        let mut names = arrival.map_or_else(|| before.clone(), Names::from);
+        for &insert in inserts {
+            if !names.any(|it| it == insert) {
+                names.merged.push(insert);
+            }
+        }
+        if names == before {
             return Ok(None);
         }
-        names.merged.push(insert);
         names
             .merged
             .drain(..names.merged.len().saturating_sub(MOST_MERGED));

@@ -73,3 +73,45 @@ fn an_insert_from_before_a_column_was_added_leaves_that_column_alone() {
     assert_eq!(ada.loss(&his), None);
     assert_eq!(ada.read("SELECT quantity, shop FROM cart"), ["2|corner"]);
 }
+
+/// Ada has put tea in the cart. Ben, who does not know, makes these writes. Returns the cart once they have applied.
+fn cart_after(writes: &[&str]) -> Vec<String> {
+    const SCHEMA: &str =
+        "CREATE TABLE cart (product TEXT PRIMARY KEY, note TEXT /* merge: upsert */);
+         CREATE TABLE gift (id INTEGER PRIMARY KEY, product TEXT REFERENCES cart ON UPDATE CASCADE)";
+    let [mut ada, mut ben, mut offline] = [(); 3].map(|()| Device::new(SCHEMA, &[]));
+    ben.fold(&ada.write("INSERT INTO cart VALUES ('tea', 'hers')"));
+    for sql in writes {
+        let his = offline.write(sql);
+        assert_eq!((ada.loss(&his), ben.loss(&his)), (None, None), "{sql}");
+    }
+    ada.assert_agrees(&ben, Audience::Store);
+    assert_eq!(ada.conflicts(), [""; 0]);
+    ada.read(
+        "SELECT product, note, (SELECT count(*) FROM gift WHERE product = cart.product) FROM cart",
+    )
+}
+
+#[test]
+fn later_writes_reach_the_row_that_a_key_update_was_merged_into() {
+    let cart = cart_after(&[
+        "INSERT INTO cart VALUES ('chai', 'his')",
+        "UPDATE cart SET product = 'tea'",
+        "UPDATE cart SET note = 'edited'",
+        "INSERT INTO gift VALUES (1, 'tea')",
+    ]);
+    assert_eq!(cart, ["tea|edited|1"]);
+}
+
+#[test]
+fn later_writes_follow_a_merged_row_to_its_new_keys() {
+    let cart = cart_after(&[
+        "INSERT INTO cart VALUES ('tea', 'his')",
+        "INSERT INTO gift VALUES (1, 'tea')",
+        "UPDATE cart SET product = 'chai'",
+        "UPDATE cart SET product = 'mate'",
+        "UPDATE cart SET note = 'edited'",
+        "INSERT INTO gift VALUES (2, 'mate')",
+    ]);
+    assert_eq!(cart, ["mate|edited|2"]);
+}

@@ -359,6 +359,13 @@ impl ModelIdentities {
                 .map(|it| it.born.unwrap_or(own))
         };
         let (mut passed, mut merged) = (BTreeSet::new(), std::mem::take(&mut self.merged));
+        // A row that gets a new key still answers to the inserts that were merged into it.
+        let mut taken_along = Vec::new();
+        for (to, from) in former_keys.iter().filter(|(to, from)| to != from) {
+            let shift = hash_of(numbering, from) ^ hash_of(numbering, to);
+            let inserts = merged.iter().filter(|it| it.0 == *from);
+            taken_along.extend(inserts.map(|it| (to.clone(), it.1 ^ shift)));
+        }
         self.hold(numbering, after, |place| {
             let held = before.get(place).and_then(|it| it.born);
             let is_free = held.is_none()
@@ -379,6 +386,8 @@ impl ModelIdentities {
             born
         });
         merged.retain(|(place, _)| self.holders.contains_key(place) && !passed.contains(place));
+        taken_along.retain(|(place, _)| self.holders.contains_key(place));
+        merged.extend(taken_along);
         self.merged = merged;
         for (place, was) in before
             .iter()
