@@ -3,8 +3,8 @@
 use sqlite3_parser::lexer::sql::TokenType::TK_TABLE;
 
 use super::{
-    ColumnId, SchemaError, SchemaErrors, SourceLocation, Table, parse::head::StatementHead,
-    problem::Problem,
+    ColumnId, Schema, SchemaError, SchemaErrors, SourceLocation, Table, edition,
+    parse::head::StatementHead, problem::Problem,
 };
 
 /// Beyond this many, more errors help nobody, and each costs a pass over the text.
@@ -133,7 +133,13 @@ impl Finding {
 }
 
 fn locate(sql: &str, at: usize) -> SourceLocation {
-    let (before, after) = sql.split_at(sql.floor_char_boundary(at));
+    // The library puts an edition and a time at the start of the first line. The author has seen neither.
+    let written = match edition::line_length(sql) == 0 || edition::has_known_line(sql) {
+        true => Schema::migration_as_written(sql),
+        false => sql,
+    };
+    let at = at.saturating_sub(sql.len() - written.len());
+    let (before, after) = written.split_at(written.floor_char_boundary(at));
     let line_start = before
         .rsplit('\n')
         .next()

@@ -158,3 +158,26 @@ fn a_new_cascade_cannot_reach_an_old_restrict() {
         ("HiddenVeto", 2, Some("up"))
     );
 }
+
+#[test]
+fn an_error_points_into_the_migration_as_it_was_written() {
+    let schema = accepted("CREATE TABLE t (id TEXT PRIMARY KEY, n INTEGER);");
+    let with_a_time = "UPDATE t SET n = 1; ";
+    let with_an_edition =
+        "CREATE TABLE u (id TEXT PRIMARY KEY, at TEXT /* keep: 9 days by at */); ";
+    for start in [
+        with_a_time.to_owned(),
+        with_an_edition.to_owned(),
+        format!("{with_a_time}{with_an_edition}"),
+    ] {
+        let written = format!("{start}DROP TABLE missing");
+        let ddl = circlestore_rows::schema::Schema::prepare_migration(&written, 1_800_000_000_000);
+        assert_ne!(ddl, written);
+        let errors = schema.migrate(&ddl, Position(5)).unwrap_err();
+        let place = &errors.0.last().unwrap().place;
+        assert_eq!(
+            (place.line, place.column, &place.excerpt),
+            (1, start.len() + 1, &written)
+        );
+    }
+}
