@@ -410,6 +410,31 @@ fn a_late_value_passes_a_backfill_or_a_seed_that_does_not_convert_its_column() {
 }
 
 #[test]
+fn a_computed_value_does_not_replace_an_edit_that_a_later_migration_has_moved() {
+    for (edit, loss, row) in [
+        (None, None, "200|9"),
+        (
+            Some("UPDATE dose SET x = 23"),
+            Some(Loss::SchemaChanged),
+            "23|6",
+        ),
+    ] {
+        let mut member = member_of("CREATE TABLE dose (id PRIMARY KEY, a INTEGER, b INTEGER)");
+        member.write("INSERT INTO dose VALUES (1, 3, 6)");
+        let late = member.device.make("UPDATE dose SET a = 2, b = 9");
+        member.migrate(
+            "ALTER TABLE dose ADD x INTEGER; UPDATE dose SET x = a * 100; ALTER TABLE dose DROP a",
+        );
+        if let Some(edit) = edit {
+            member.write(edit);
+        }
+        member.migrate("UPDATE dose SET b = x, x = b");
+        assert_eq!(member.fold(&late), loss);
+        assert_eq!(member.device.read("SELECT b, x FROM dose"), [row]);
+    }
+}
+
+#[test]
 fn a_late_value_follows_a_conversion_that_passes_through_another_column() {
     in_both_formats(|| {
         let there = "ALTER TABLE price ADD cents INTEGER; UPDATE price SET cents = amount * 100;";

@@ -236,6 +236,10 @@ impl Update<'_> {
         };
         let taken = Vec::from_iter(inputs.iter().copied().filter(|id| !is_given(id)));
         if taken.is_empty() && self.set.contains(&output.column) {
+            // Another's edit of an expected column has come here with it, and must not be overwritten unseen.
+            if inputs.iter().any(|id| self.expected.contains(id)) {
+                self.expected.insert(output.column);
+            }
             return Ok(());
         }
         let is_a_lost_amount =
