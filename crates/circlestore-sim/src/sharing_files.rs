@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 
 use circlestore::{
-    Audience, CircleId, Device, FileReference, Invitation, NewStore, Value, WriteId,
+    Audience, CircleId, Device, FileReference, FileStatus, Invitation, NewStore, Value, WriteId,
 };
 use circlestore_protocol::WriteKind;
 use circlestore_relay::engine::Chunks;
@@ -56,6 +56,8 @@ struct Story {
     leavings: BTreeSet<(usize, Audience)>,
     /// The players who have evicted a file that was listed as unshared, which takes it off the list.
     dismissals: BTreeSet<(usize, usize)>,
+    /// The players whose devices have refused a file in a check, for which they were given its reference.
+    refusals: BTreeSet<(usize, usize)>,
     /// The writes that have been in the log with their rows.
     logged: BTreeSet<WriteId>,
     columns: usize,
@@ -117,6 +119,7 @@ impl Story {
             removals,
             leavings,
             dismissals,
+            refusals: BTreeSet::new(),
             logged,
             columns,
         })
@@ -158,6 +161,17 @@ impl Story {
         let circle = self.stage.rng.choice(circles_of(&device)?);
         let circle = circle.filter(|_| self.stage.rng.u8(..6) > 0);
         let audience = circle.map_or(Audience::Store, Audience::from);
+        self.mention_in(audience, player, file, source)
+    }
+
+    fn mention_in(
+        &mut self,
+        audience: Audience,
+        player: usize,
+        file: usize,
+        source: Option<Audience>,
+    ) -> Checked {
+        let device = self.stage.device(player);
         let (id, reference) = (self.mentions.len(), &self.files[file].reference);
         let row = format!("'{audience}', {id}, 'see {reference}.'");
         let committed = device.execute(
@@ -355,9 +369,12 @@ impl Story {
         let reference = self.files[file].reference.clone();
         // Whoever copied a reference may have lost the right to share it before a relay heard of that. She must know.
         // Her own leaving waits for the claim, so it costs her that right only if a restore has lost the claim.
+        let has_lost_the_source = |copied: (usize, Audience)| {
+            self.removals.contains(&copied)
+                || self.stage.is_restored && self.leavings.contains(&copied)
+        };
         let is_excused = |copied @ (writer, _): (usize, Audience), audience: Audience| {
-            (self.removals.contains(&copied)
-                || self.stage.is_restored && self.leavings.contains(&copied))
+            has_lost_the_source(copied)
                 && (self.is_told(writer, file)
                     || self.removals.contains(&(writer, audience))
                     || self.leavings.contains(&(writer, audience)))
@@ -381,8 +398,17 @@ impl Story {
         let listed = device.files()?.into_iter().find(|it| it.file == reference);
         let is_pending = listed.as_ref().is_some_and(|it| it.is_pending);
         ensure!(!is_pending, Liveness, "file {file} is still pending");
+        // A purge erases the reference, but not that her claim failed. So if a check gives it back, the file is listed again.
+        let has_failed_to_share = self.mentions.iter().any(|it| {
+            let copied = it.copied.filter(|it| it.0 == player);
+            it.file == file && is_logged(it) && copied.is_some_and(has_lost_the_source)
+        });
+        let was_given_back = self.refusals.contains(&(player, file));
+        let is_a_notice = |it: FileStatus| {
+            was_given_back && has_failed_to_share && it.is_unshared && it.local_bytes == 0
+        };
         ensure!(
-            may_read || listed.is_none(),
+            may_read || listed.is_none_or(is_a_notice),
             Secrecy,
             "r{player} keeps file {file}"
         );
@@ -407,6 +433,7 @@ impl Story {
                     Saved,
                     "r{player} cannot read file {file}: {error}"
                 );
+                self.refusals.insert((player, file));
                 self.stage.diary.count("files: one is refused");
             }
         }
@@ -436,6 +463,38 @@ impl Story {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_copier_who_has_lost_both_circles_lists_the_file_only_once_she_asks_for_it() {
+        let play = || -> Checked {
+            let mut story = Story::begin(Stage::new(Rng::with_seed(0), Diary::new(false)))?;
+            let (author, copier, circles) = (1, 2, story.circles.clone());
+            let content = vec![7; 900];
+            story.files.push(StoredFile {
+                reference: story.stage.device(author).put_file(&content[..])?,
+                content,
+                author,
+            });
+            story.mention_in(circles[0].into(), author, 0, None)?;
+            story.stage.settle()?;
+            story.mention_in(circles[1].into(), copier, 0, Some(circles[0].into()))?;
+            story.stage.set_online(copier, false);
+            let device = story.stage.device(copier);
+            device.leave_circle(circles[1])?;
+            story.leavings.insert((copier, circles[1].into()));
+            (story.stage.device(ADMIN)).remove_members(circles[0], &[device.user()?])?;
+            story.removals.insert((copier, circles[0].into()));
+            story.stage.settle()?;
+            story.stage.set_online(copier, true);
+            story.stage.settle()?;
+            assert!(circles_of(&device)?.is_empty());
+            assert!(device.files()?.is_empty());
+            story.check_everyone()?;
+            assert!(story.is_told(copier, 0));
+            story.check_everyone()
+        };
+        play().unwrap();
+    }
 
     /// `FILES_SEEDS=FIRST..END` plays this story alone on other seeds, and prints the trace of a single one.
     #[test]

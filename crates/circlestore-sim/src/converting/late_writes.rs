@@ -16,6 +16,9 @@ use crate::{
     violation::{Checked, ensure},
 };
 
+#[cfg(test)]
+mod scenes;
+
 /// Rows are few, so that writers meet.
 const ROWS: i64 = 2;
 
@@ -266,32 +269,31 @@ impl Round<'_> {
     ) -> Checked<Option<Vec<String>>> {
         let (plain, mut table) = (self.story.plain()?, &self.first);
         plain.execute_batch(&(table.create(&table.name) + &self.seeds))?;
-        let (mut rescaled, mut made) = (Vec::<&str>::new(), Vec::new());
+        let mut rescaled = Vec::<&str>::new();
+        // The keys and the columns where the writes' values are by now.
+        let mut written = Vec::new();
         for place in 0..=self.events.len() {
             let due = writes.iter().zip(places).filter(|it| *it.1 == place);
             for change in due.flat_map(|it| it.0.iter()) {
-                if rescaled.iter().any(|column| change.sets(column)) {
+                if change.columns().iter().any(|it| rescaled.contains(it)) {
                     return Ok(None);
                 }
                 plain.execute_batch(&table.spell(change, &table.columns))?;
-                made.push(change);
+                written.extend(change.columns().into_iter().map(|it| (change.key(), it)));
             }
             match self.events.get(place) {
                 Some(Event::Migration(statements, after)) => {
                     for (index, statement) in statements.iter().enumerate() {
                         once.run(&plain, (place, index), &statement.sql)?;
                         rescaled.extend(&statement.rescales);
+                        (written.iter_mut()).for_each(|it| it.1 = statement.takes(it.1));
                     }
                     table = after;
                 }
                 // Of two values for one column, that of the later write in the log stands.
                 Some(Event::Rival(change)) => {
-                    let is_overwritten = |column: &&str| {
-                        let mut own = made.iter().filter(|it| it.key() == change.key());
-                        *column != "total" && own.any(|it| it.sets(column))
-                    };
                     let mut columns = table.columns.clone();
-                    columns.retain(|it| !is_overwritten(it));
+                    columns.retain(|&it| it == "total" || !written.contains(&(change.key(), it)));
                     plain.execute_batch(&table.spell(change, &columns))?;
                 }
                 None => {}

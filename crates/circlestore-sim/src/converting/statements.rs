@@ -22,6 +22,18 @@ pub struct Statement {
     pub reach: Reach,
     /// The columns whose values mean something else afterwards.
     pub rescales: Vec<&'static str>,
+    /// The two columns whose values it exchanges, if it does.
+    pub swaps: Option<[&'static str; 2]>,
+}
+
+impl Statement {
+    /// Where a value of this column is afterwards.
+    pub fn takes(&self, column: &'static str) -> &'static str {
+        match self.swaps {
+            Some([from, to] | [to, from]) if from == column => to,
+            _ => column,
+        }
+    }
 }
 
 /// The table of a round, with the columns that it has by now. `total` is a sum, and `unit` is `g` or `mg`.
@@ -48,12 +60,13 @@ impl Change {
         }
     }
 
-    pub fn sets(&self, column: &str) -> bool {
+    /// Those that it sets.
+    pub fn columns(&self) -> Vec<&'static str> {
         match self {
             Self::Insert(_, values) | Self::Update(_, values) => {
-                values.iter().any(|it| it.0 == column)
+                values.iter().map(|it| it.0).collect()
             }
-            Self::Delete(_) => false,
+            Self::Delete(_) => Vec::new(),
         }
     }
 }
@@ -125,6 +138,7 @@ impl Table {
             sql,
             reach,
             rescales: rescales.to_vec(),
+            swaps: None,
         };
         let set = |assignments: String| format!("UPDATE {name} SET {assignments};");
         match rng.u8(..16) {
@@ -133,9 +147,10 @@ impl Table {
                 Reach::OneRow,
                 &[],
             ),
-            3 if is_in_the_store => {
-                statement(set(format!("{p} = {q}, {q} = {p}")), Reach::OneRow, &[p, q])
-            }
+            3 if is_in_the_store => Statement {
+                swaps: Some([p, q]),
+                ..statement(set(format!("{p} = {q}, {q} = {p}")), Reach::OneRow, &[p, q])
+            },
             4 if is_in_the_store => statement(
                 set(format!("{p} = {p} * (SELECT factor FROM rate)")),
                 Reach::Further,
