@@ -63,10 +63,38 @@ It ran on the release build of the command line, with a retention of 3 s, on a m
 | a first install | 28 to 39 MB, and 1.5 to 2.5 s |
 | the same with one abandoned circle | it never falls back: 69 MB and 3 s after the last night |
 | a query of one retired day | 0.4 s with its download of 7.6 MB, and 0.2 s after it |
-| the relay's folder | grows by 11 MB a night, most of it archives, which are not compressed |
+| the relay's folder | grows by 11 MB a night, most of it archives, which were not yet compressed |
+
+## Half a year
+
+[retiring-nights.py](retiring-nights.py) plays nights on the real programs. Rows fall due after 40 nights, and the retention is 7. There is one keeper, one phone, and a quiet circle whose member syncs. No circle is abandoned.
+Each column is one run on an overloaded machine, so times are processor times. The aim is 50,000 rows a night, and no run had that many. Ranges are from night 60 on.
+
+| | at first | with copies | and a full checkpoint each retention | the same |
+| --- | --- | --- | --- | --- |
+| rows a night, and nights | 10,000 and 135 | 25,000 and 180 | 5,000 and 180 | 25,000 and 95 |
+| build | release | release | optimised debug | optimised debug |
+| live rows | 400,000 | 1,000,000 | 200,000 | 1,000,000 |
+| a phone's folder, MB | 100 to 139, and never falling | 220 to 324 | 44 to 52, and 47 to 48 from night 70 | 219 to 232 |
+| a first install's folder, MB | 99 to 135 | 217 to 316 | 43 to 51 | 213 to 224 |
+| its time, s | 4.2 to 11.9 | 7.3 to 20.3 | 1.5 to 2.7 | 7.6 to 10.0 |
+| a phone reads a night's inserts, and its retiring: medians, s | 0.27 and 0.28 | 0.69 and 0.72 | 0.16 and 0.17 | 0.79 and 0.85 |
+| peak memory of a phone's sync, and of the keeper, MB | 51 and 108 | 54 and 340 | 57 and 79 | 59 and 114 |
+| rows in archives at the end, all as expected | not counted | 3,500,000 | 700,000 | 1,375,000 |
+
+**The sixteen nights had hidden that nothing was level.** A full checkpoint fell due by the weight of the writes, and batches of inserts and retirings weigh little. So about 80 nights passed between two.
+Until then no phone pruned the reference history. The keeper's 340 MB came with one delta checkpoint that spanned most of those nights.
+
+A keeper now publishes a full checkpoint once the store has forgotten a copy or a deleted row that came after its last, which is about once in a retention. Circles had that rule already, for what the store forgets.
+A retiring used to leave nothing to forget, so by reading it never moved a quiet circle to publish. The copies now do.
+
+A copy took about 32 bytes for each row, which is 5.6 MB on a phone with 25,000 rows a night. Reading a retiring costs a phone up to 8% more than the night's inserts, where the aim is no more.
+
+The relay's log file stayed at 26 MB from night 74 to 95 of the last run. Its whole folder grew in every run, to 546 MB in that one. These runs cannot show where that ends: a relay keeps every chunk for six hours, and each was over within one.
+Not measured: the bytes of an install, the app's longest wait, and a query of one day now that archives are compressed.
 
 ## Not done
 
 - A circle that nobody opens holds the store's reference history back, on every phone, for retired rows as for deleted ones.
-- A closed circle makes no archives, so its rows stay.
+- A closed circle makes no archives, so its rows stay. Relays refuse its writes and cannot see their purpose, so retiring there needs a kind of write of its own.
 - A restore is one write, so an archive of over 2 MiB can be queried and not restored.
