@@ -196,6 +196,7 @@ One tester, a model that wrote none of the product, attacked sign-in on the real
 | numbering a migration that states no number | 2 scenes | 1 wrong answer, which the fix had caused | |
 | staff ids, older apps, changed-back values | the 149 earlier scenes, before and after | 0 new | an acceptance's conflict that needs a flag |
 | archives in the log (known-47) | 15 scenes | 0 | |
+| a full checkpoint after retiring | a quiet store for four minutes, with a retention of 1 s | 0: its log came to rest | |
 | scrubbing by zeroing | 7 purges and 4 dropped columns, with kills; about 80 attempts on `sqlite_dbpage` | 0. A query of archives can read the pages of its own scratch database. | |
 | references with few values | 7 scenes | The founder's query plan differed from every other device's. Its author had just found that too. | |
 
@@ -221,5 +222,11 @@ The story of shared files is looser in one case, rightly: whoever has failed to 
 | sign-in's branch | embedded | 799 | 4, 70 | Nothing was broken. The story of sign-in held in 11 stores. |
 | a8d1b720, `--storm --redirects` | six relays in three zones | 1,416 | 18, 301 | P45's exception arose 14 times, for copied devices. |
 | 12a915b4, `--mirror` | embedded | 507 | 5, 103 | P45's exception arose once, as `NoVerdict`. P154 failed by the check's own mistake: it took a new field of the directory's output for a change. |
+| 12a915b4, `--trimmed` | embedded | 1,025 | 5, 137 | Nothing was broken. |
+| 12a915b4 | cluster | 1,782 | 15, 206 | **P246 was broken,** and P248's step failed with it. P45's exception arose 19 times. |
+
+**A sync succeeded without its hand-over (known-58).** All nine servers were killed, and the relays came back before PostgreSQL had a primary. A revoked device then connected, and was told to hand over later.
+It pauses for a minute at that answer, and its sync does not wait. So the sync succeeded with nothing `pending`, and no manager had the writes. Her outbox kept them, and said that the hand-over was `pending`.
+A device that goes on following tries again, but a revoked one has little reason to. The sync should wait for the relay, or fail by name. A suspended store gives the same answer, which is how the script stages it.
 
 **Not attacked:** sign-in through an SDK, in a browser or over TLS, and with a dishonest service. Nor were the changes for 600,000 devices at a size at which they act.
