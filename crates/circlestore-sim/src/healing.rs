@@ -7,6 +7,7 @@ use circlestore_relay::Limits;
 
 use crate::{
     actions::{faults, holds, membership::queue, pockets, recovery},
+    catalog::select,
     violation::{Checked, ensure},
     world::World,
 };
@@ -14,6 +15,8 @@ use crate::{
 /// How long the devices have to drain their outboxes and load their circles.
 pub const PATIENCE_MS: u64 = 60_000;
 pub const STEP_MS: u64 = 100;
+/// As docs/internals/security/devices.md gives it.
+const COPYS_WAIT_MS: u64 = 20_000;
 
 impl World {
     pub fn stop_faults(&mut self) {
@@ -93,7 +96,26 @@ impl World {
         holds::end_holds(self)?;
         self.restore_chunks()?;
         self.repair()?;
+        self.let_copies_give_up()?;
         self.restart_the_revoked()
+    }
+
+    /// A copy that can read nothing of a circle waits a fixed time before it sends a write to it. Meanwhile it seems at rest.
+    fn let_copies_give_up(&mut self) -> Checked {
+        let ruined = &self.checker.beyond_repair;
+        let may_wait = |&phone: &usize| {
+            let sql = "SELECT id FROM circlestore_outbox WHERE state = 'pending'";
+            self.checker.was_restored(phone)
+                && select::<1>(self.phones[phone].device(), sql, &[]).is_ok_and(|it| !it.is_empty())
+        };
+        if ruined.is_empty()
+            || ruined.contains(&Audience::Store)
+            || !self.present().iter().any(may_wait)
+        {
+            return Ok(());
+        }
+        self.let_pass(COPYS_WAIT_MS)?;
+        self.settle()
     }
 
     /// One that has kept its keys asks again when its app starts, and must then erase those that have been shown.
