@@ -15,8 +15,9 @@ pub(crate) fn drop_index(connection: &Connection, name: &str, create: &str) -> R
     };
     connection.execute(&format!("DROP INDEX {}", quote(name)), [])?;
     Ok(match insert {
+        // SQLite stores an index's text up to the semicolon, white space included, and it must be the same on every device.
         // This ANALYZE reads no rows: it loads the statistics.
-        Some(insert) => format!("{create}\n; {insert}; ANALYZE sqlite_schema"),
+        Some(insert) => format!("{create}; {insert}; ANALYZE sqlite_schema"),
         None => create.into(),
     })
 }

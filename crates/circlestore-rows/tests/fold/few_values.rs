@@ -66,4 +66,6 @@ fn a_device_that_builds_its_indexes_again_in_a_load_has_the_same_statistics() {
     assert_eq!(statistics(&device), statistics(&keeper));
     let plan = "EXPLAIN QUERY PLAN SELECT id FROM message WHERE account = 1 ORDER BY sent LIMIT 20";
     assert_eq!(device.read(plan), keeper.read(plan));
+    let definitions = "SELECT name, sql FROM sqlite_schema ORDER BY name";
+    assert_eq!(device.read(definitions), keeper.read(definitions));
 }
