@@ -112,6 +112,52 @@ impl Expected {
                 ));
             }
         }
+        self.note_cleared(position, settled);
+    }
+
+    /// Where a delete has taken anything from a circle, the references that its own write has cleared there return with the rest.
+    fn note_cleared(&mut self, position: u64, settled: &[(Audience, OpenedPart)]) {
+        let (before, after) = (self.at(position - 1).clone(), self.at(position).clone());
+        for (audience, part) in settled {
+            let Some(taken) = self.taken.get_mut(&(position, *audience)) else {
+                continue;
+            };
+            for change in &part.changes {
+                let RowChange::Update { key, values, .. } = change else {
+                    continue;
+                };
+                let table = &after.catalog.tables[usize::from(change.table().0)];
+                let id = key.first().map(literal).unwrap_or_default();
+                let is_it = |it: &&ModelRow| it.key() == (*audience, &table.name, &id);
+                let (Some(was), Some(_)) = (
+                    before.rows.iter().find(is_it),
+                    after.rows.iter().find(is_it),
+                ) else {
+                    continue;
+                };
+                let is_nulled = |name: &str| {
+                    (values.iter()).any(|(column, value)| {
+                        value.is_null() && table.columns[*column].name == name
+                    })
+                };
+                let cleared = table.references.iter().filter(|it| {
+                    it.on_delete == "SET NULL"
+                        && table.parent_of(was, it).is_some()
+                        && is_nulled(&it.column)
+                });
+                let content = content_of(table, was);
+                for reference in cleared {
+                    let cells =
+                        [&*reference.column, table.key()].map(|it| (it, content[it].clone()));
+                    let cells = Json::from_iter(cells).to_string();
+                    (taken.references).push(ShownRecord::of_references(
+                        position,
+                        &table.name,
+                        cells,
+                    ));
+                }
+            }
+        }
     }
 
     /// Follows a write whose store's part has applied. `translated` is in the oracle's numbers.
