@@ -36,7 +36,7 @@ This was no speed work, and no speed was measured.
 
 A seed's fingerprint is a hash of every message and its time. Two hundred seeds had the same fingerprint and the same counts before and after.
 Crashes in the simulation strike at the nth write to the disk, so one write more or in another order would soon show.
-`circlestore-sim work FROM TO 1` prints both for each seed.
+`seq FROM TO | circlestore-sim work` prints both for each seed.
 
 ## Options that were not taken
 

@@ -52,7 +52,7 @@ enum Command {
         spread: Spread,
     },
     #[command(hide = true)]
-    Work { from: u64, to: u64, step: usize },
+    Work,
 }
 
 #[derive(Args)]
@@ -94,7 +94,7 @@ fn main() -> io::Result<ExitCode> {
             seeds,
             spread,
         } => hunt(&names, &spread.sweep(seeds)?)?,
-        Command::Work { from, to, step } => circlestore_sim::work(from..to, step).map(|()| true)?,
+        Command::Work => circlestore_sim::work().map(|()| true)?,
     };
     Ok(if holds {
         ExitCode::SUCCESS

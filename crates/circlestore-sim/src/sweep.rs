@@ -1,5 +1,5 @@
-//! Many seeds on many cores. Each core gets a process, since SQLite's allocator has one lock for
-//! all threads.
+//! Many seeds on many cores. Each core gets a process, which is given its next seed when it has
+//! reported the last. Seeds differ widely in length, so fixed shares would end far apart.
 
 use std::{
     collections::BTreeSet,
@@ -8,8 +8,10 @@ use std::{
     ops::{ControlFlow, Range},
     path::PathBuf,
     process::{Child, Command, Stdio},
-    sync::mpsc,
+    sync::{Arc, mpsc},
 };
+
+use parking_lot::Mutex;
 
 use crate::{Report, Violation, coverage::REQUIRED, diary::Counts, run};
 
@@ -73,7 +75,8 @@ impl Sweep {
     /// Runs the seeds, and shows `watch` each as it ends, until that has seen enough.
     pub fn run(&self, mut watch: impl FnMut(&Report) -> ControlFlow<()>) -> io::Result<Summary> {
         let (reports, received) = mpsc::channel();
-        let workers = (0..self.jobs as u64).map(|job| self.start(job, reports.clone()));
+        let unclaimed = Arc::new(Mutex::new(self.seeds.clone()));
+        let workers = (0..self.jobs).map(|_| self.start(unclaimed.clone(), reports.clone()));
         let workers = workers.collect::<io::Result<Vec<_>>>()?;
         drop(reports);
         let mut summary = Summary::default();
@@ -96,28 +99,39 @@ impl Sweep {
         }
     }
 
-    fn start(&self, job: u64, reports: mpsc::Sender<Report>) -> io::Result<Child> {
-        let arguments = [self.seeds.start + job, self.seeds.end, self.jobs as u64]
-            .map(|number| number.to_string());
-        let mut command = Command::new(&self.program);
-        let mut worker = command
+    fn start(
+        &self,
+        unclaimed: Arc<Mutex<Range<u64>>>,
+        reports: mpsc::Sender<Report>,
+    ) -> io::Result<Child> {
+        let mut worker = Command::new(&self.program)
             .arg("work")
-            .args(arguments)
             .env("RAYON_NUM_THREADS", "1")
+            .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()?;
-        let lines = BufReader::new(worker.stdout.take().ok_or(io::ErrorKind::BrokenPipe)?).lines();
-        let mut parsed = lines.map_while(|line| serde_json::from_str(&line.ok()?).ok());
-        std::thread::spawn(move || parsed.try_for_each(|report| reports.send(report)).is_ok());
+        let pipes = worker.stdin.take().zip(worker.stdout.take());
+        let (mut input, output) = pipes.ok_or(io::ErrorKind::BrokenPipe)?;
+        let mut lines = BufReader::new(output).lines();
+        std::thread::spawn(move || {
+            std::iter::from_fn(|| unclaimed.lock().next()).try_for_each(|seed| {
+                writeln!(input, "{seed}").ok()?;
+                let report = serde_json::from_str(&lines.next()?.ok()?).ok()?;
+                reports.send(report).ok()
+            })
+        });
         Ok(worker)
     }
 }
 
-/// One process's share of a [`Sweep`]: a line of JSON for each seed.
-pub fn work(seeds: Range<u64>, step: usize) -> io::Result<()> {
-    let tell = |seed| writeln!(io::stdout(), "{}", serde_json::to_string(&run(seed))?);
+/// One process of a [`Sweep`]: it answers each seed on its input with a line of JSON.
+pub fn work() -> io::Result<()> {
+    let answer = |line: io::Result<String>| {
+        let seed = line?.parse().map_err(io::Error::other)?;
+        writeln!(io::stdout(), "{}", serde_json::to_string(&run(seed))?)
+    };
     // The pipe breaks when the sweep has seen enough.
-    seeds.step_by(step).try_for_each(tell).or_else(|error| {
+    io::stdin().lines().try_for_each(answer).or_else(|error| {
         if error.kind() == io::ErrorKind::BrokenPipe {
             Ok(())
         } else {
