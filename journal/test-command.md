@@ -144,3 +144,16 @@ I also expected the seeds to have a hot spot. The checker is a few percent. A qu
 - *A browser module for the tests alone.* Linking the real one takes 230 s on one core. But the tests of the deepest statements and of the download's size need the one that users get.
 - *The trials in the middle, during that link.* By estimate the run would end at the same time, and the trials would not be alone.
 - *Less optimisation for the test programs.* By estimate it saves 20 s of the run, and the tests with deadlines would be slower.
+
+**A whole run, at ad1c46a4.** From a fresh clone it took 1,483 s, with 18,500 s of processor time, on a machine that other work kept at a load of 70 to 145. Three tests and one seed failed in it. No run on idle cores has been timed.
+Not all of the saving comes from the changes above: the Rust build, which they did not touch, took 3,877 s of processor time where it had taken 5,322.
+
+| phase | ended at | processor time |
+| --- | --- | --- |
+| the Rust build; the browser's | 432 s; 523 s | 3,877; 865 |
+| every other stage but these two | 890 s | |
+| the thousand seeds | 1,120 s | 3,410 |
+| the fault trials | 1,483 s | 3,179 |
+
+The seeds ended late for two reasons. They gave way to the other work on the machine. And each process had a fixed share of them, so the last ran on alone. Now a process is given its next seed when it is free, which has not been timed in a whole run.
+By estimate, idle cores need 18 or 19 minutes: 5 or 6 to build, 8 for the stages with clusters, and 5 for the trials. To reach 15, the Rust build must get shorter, or more clusters and trials must run at once, which has made them fail before.
