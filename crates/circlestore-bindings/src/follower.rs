@@ -218,7 +218,7 @@ impl Follower {
             self.offline_until = 0;
         }
         match self.link {
-            ConnectionPhase::Revoked => self.actions.extend(self.waiters.answer_all(&Ok(()))),
+            ConnectionPhase::Revoked => self.answer_as_revoked(),
             ConnectionPhase::Paused { .. } if self.syncer.standing() == SyncStatus::Revoked => {
                 self.end()
             }
@@ -280,7 +280,9 @@ impl Follower {
             self.out_of_touch = None;
         }
         if let Some(call) = self.rounds.observe(&self.syncer) {
-            let outcome = self.syncer.require_current_app().map_err(Into::into);
+            let outcome = (self.syncer.require_handovers_delivered())
+                .and_then(|()| self.syncer.require_current_app())
+                .map_err(Into::into);
             self.actions
                 .extend(self.waiters.end_through(call, &outcome));
         }
@@ -308,8 +310,15 @@ impl Follower {
     fn end(&mut self) {
         self.link = ConnectionPhase::Revoked;
         self.actions.push(HostAction::HangUp);
-        self.actions.extend(self.waiters.answer_all(&Ok(())));
+        self.answer_as_revoked();
         (self.tell)(Connection::Offline.into());
+    }
+
+    fn answer_as_revoked(&mut self) {
+        if !self.waiters.is_empty() {
+            let outcome = (self.syncer.require_handovers_delivered()).map_err(Into::into);
+            self.actions.extend(self.waiters.answer_all(&outcome));
+        }
     }
 
     fn why_not_current(&self) -> Failure {

@@ -131,3 +131,32 @@ fn a_folder_that_has_deleted_a_store_does_not_erase_it_in_the_mirror_that_it_hea
         relay.kill();
     }
 }
+
+#[test]
+fn a_sync_fails_until_a_relay_has_taken_its_handover() {
+    for is_revoked in [true, false] {
+        let site = Site::new();
+        let relay = site.relay();
+        let ada = site.store(&relay.url, NOTES);
+        let (id, ben) = (ada.field(&["status"], "store"), ada.invite("ben"));
+        let team = ada.circle("team", &["ben"]);
+        ben.sync();
+        ben.write(&crate::note(&team, "allergic"));
+        match is_revoked {
+            true => ada.ok(&["revoke", "ben"]),
+            false => ada.ok(&["circle", "remove", &team, "ben"]),
+        };
+        ada.sync();
+        let stores = |verb| {
+            Ran::of(circlestore(&["stores", "--json", verb, &id, "--data"]).arg(&relay.data)).ok()
+        };
+        stores("suspend");
+        let error = ben.error(&["sync"]);
+        // A member's notice of the rejection is refused too.
+        assert!(error == "RelayUnreachable" || !is_revoked && error == "StoreSuspended");
+        stores("reinstate");
+        eventually("it is taken", || ben.run(&["sync"]).status.success());
+        ada.sync();
+        assert_eq!(ada.count("circlestore_handovers"), 1);
+    }
+}

@@ -51,6 +51,17 @@ impl Device {
         })
     }
 
+    /// Fails if a write is yet to be handed over. A sync ends with this, since whoever is shut out has no other cause to sync again.
+    pub fn require_handovers_delivered(&self) -> Result<()> {
+        match self.lock().read(|it| handovers::has_due(it)) {
+            Ok(true) => Err(Error::RelayUnreachable(
+                "one has put off a hand-over".into(),
+            )),
+            // A device that has erased itself has nothing left to read.
+            Ok(false) | Err(_) => Ok(()),
+        }
+    }
+
     /// Has relays refuse hand-overs from these devices and from these users' present devices, for as long as they are
     /// revoked or suspended, and withdraw those that wait. Call it before revoking a stolen phone. It goes out with the
     /// next sync. Only an admin may name other people.

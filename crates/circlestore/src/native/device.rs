@@ -131,12 +131,14 @@ impl Device {
         let readers = Readers::before_a_sync(self);
         let Some(lock) = interrupt.ending_waits(limit.deadline, lock)? else {
             readers.outwait(limit, interrupt, || ());
-            return self.require_current_app();
+            let outcome = self.require_handovers_delivered();
+            self.let_go_if_dormant();
+            return outcome.and_then(|()| self.require_current_app());
         };
         let outcome = blocking::on_another_thread(|| {
             let outcome = driver::run(self, folder, Goal::Once(limit, interrupt.clone()));
             readers.outwait(limit, interrupt, || _ = self.wipe_traces());
-            outcome
+            outcome.and_then(|()| self.require_handovers_delivered())
         });
         drop(lock);
         self.let_go_if_dormant();

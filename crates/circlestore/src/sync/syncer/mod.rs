@@ -301,6 +301,11 @@ impl Syncer {
         self.replica.device.require_current_app()
     }
 
+    /// As [`Device::require_handovers_delivered`].
+    pub fn require_handovers_delivered(&self) -> Result<()> {
+        self.replica.device.require_handovers_delivered()
+    }
+
     /// Where it stands.
     pub fn standing(&self) -> SyncStatus {
         self.outlook().standing()
