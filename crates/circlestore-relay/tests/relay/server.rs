@@ -347,7 +347,7 @@ async fn strangers_who_take_every_place_keep_no_device_out_and_end_no_session() 
     }
     let write = ada.try_write(&[STORE], None, 10).unwrap();
     let answer = first.submit(&mut ada, write).await;
-    assert!(matches!(answer, Some(ToDevice::Saved(_))));
+    assert!(matches!(answer, Some(ToDevice::Saved(_))), "{answer:?}");
     let second = Wire::connect(relay.local_addr()).await;
     second.greet(&mut ada).await;
     let health = http(&relay, "GET /healthz HTTP/1.1\r\n\r\n").await;

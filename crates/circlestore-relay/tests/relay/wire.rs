@@ -1,5 +1,7 @@
 //! A device's end of a real WebSocket.
 
+use std::time::Duration;
+
 use circlestore_protocol::{
     FlowReceiver, Submission,
     codec::{decode, encode},
@@ -10,6 +12,10 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_websockets::{ClientBuilder, Message, WebSocketStream};
 
 use crate::device::Device;
+
+const RETRY_MS: u32 = 100;
+const UNREAD_RESTRICTIONS: Refusal = Refusal::Busy { retry_ms: RETRY_MS };
+const MOST_ATTEMPTS: u32 = 100;
 
 pub struct Wire<S = tokio::net::TcpStream> {
     pub socket: WebSocketStream<S>,
@@ -74,7 +80,12 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
             submission,
         })
         .await;
-        self.receive().await
+        loop {
+            match self.receive().await {
+                Some(ToDevice::Wait) => {}
+                answer => return answer,
+            }
+        }
     }
 
     /// Says hello, and waits until the device is current.
@@ -96,18 +107,29 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Wire<S> {
         device.inbox.pop_front()
     }
 
+    /// Sends the write again, as a device does, while the relay has not read the operator's restrictions lately. That
+    /// is so just after its start, and after it has not been run for their lease.
     pub async fn submit(
         &mut self,
         device: &mut Device,
         submission: Submission,
     ) -> Option<ToDevice> {
-        self.send(&ToRelay::Submit {
-            folded: None,
-            attempt: 1,
-            queued: false,
-            submission,
-        })
-        .await;
-        self.answer(device).await
+        let mut attempt = 1;
+        loop {
+            self.send(&ToRelay::Submit {
+                folded: None,
+                attempt,
+                queued: false,
+                submission: submission.clone(),
+            })
+            .await;
+            match self.answer(device).await {
+                Some(ToDevice::Refused { refusal, .. })
+                    if refusal == UNREAD_RESTRICTIONS && attempt < MOST_ATTEMPTS => {}
+                answer => return answer,
+            }
+            tokio::time::sleep(Duration::from_millis(RETRY_MS.into())).await;
+            attempt += 1;
+        }
     }
 }

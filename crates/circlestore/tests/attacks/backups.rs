@@ -33,8 +33,10 @@ pub const SCHEMA: &str = "
         PRIMARY KEY (audience, id));
     INSERT INTO stock (id, taken) VALUES ('masks', 0);";
 
-/// A clock that moves on by a second each time that it is read.
-struct Clock(AtomicU64);
+const TICK_MS: u64 = 1000;
+
+/// A time, and how far it moves on each time that it is read.
+struct Clock(AtomicU64, AtomicU64);
 
 impl Entropy for Clock {
     fn fill(&self, bytes: &mut [u8]) {
@@ -42,7 +44,7 @@ impl Entropy for Clock {
     }
 
     fn unix_ms(&self) -> u64 {
-        self.0.fetch_add(1000, Relaxed)
+        self.0.fetch_add(self.1.load(Relaxed), Relaxed)
     }
 }
 
@@ -56,7 +58,7 @@ pub struct Ward {
 impl Ward {
     /// Ben's device is in the file `ben`.
     pub fn new(is_admin: bool) -> (Self, Device) {
-        let clock = Arc::new(Clock(SystemEntropy.unix_ms().into()));
+        let clock = Arc::new(Clock(SystemEntropy.unix_ms().into(), TICK_MS.into()));
         let mut ward = Self {
             stage: Stage::with_schema(SCHEMA),
             folder: TempDir::new().unwrap(),
@@ -78,6 +80,11 @@ impl Ward {
     /// Sets the clock of all the copies back by a day.
     pub fn set_clock_back(&self) {
         self.clock.0.fetch_sub(86_400_000, Relaxed);
+    }
+
+    /// While it is stopped, no wait of theirs ends, however often they read it.
+    pub fn set_clock_running(&self, is_running: bool) {
+        self.clock.1.store(TICK_MS * u64::from(is_running), Relaxed);
     }
 
     pub fn path(&self, name: &str) -> PathBuf {

@@ -165,7 +165,10 @@ fn write_with_no_numbers_to_name<T>(
 
     let write = take_gloves(&copy, 100);
     let followed = follow(&copy);
+    // The write waits 20 seconds for the circle, and one sync reads the clock more often than that.
+    team.ward.set_clock_running(false);
     team.sync_without_the_key(&copy, move |message| trim(message, logged_at));
+    team.ward.set_clock_running(true);
     (team, copy, write, followed)
 }
 
