@@ -184,6 +184,8 @@ rules! {
     conflicts_tell_of_lost_predecessors: EIGHT,
     /// A write supersedes a nulled reference by setting it, even to the value that it has.
     setting_supersedes: EIGHT,
+    /// It does not if one of its deletes finds no row in the parent's table. Before, an update that found none counted too.
+    only_repeated_deletes_spare_references: NINE,
     /// The rows that a write's deletes in the store reach in a circle do not count against its part there.
     store_deletes_cost_no_reach: EIGHT,
     /// A part can say that it restores voided rows, which the fold then marks, or that its deletes must not miss silently.

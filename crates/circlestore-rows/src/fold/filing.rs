@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Identity, OpenedPart, Result, RowChange, WritePurpose,
     key::Key,
-    schema::{LATEST, Reference, Roles, Schema, Table},
+    schema::{LATEST, Reference, Roles, Schema, Table, TableId},
     state::{
         conflicts::Origin,
         deleted_parents::DeletedParent,
@@ -126,8 +126,7 @@ impl RowMerge<'_> {
             return Ok(reasserted);
         }
         // An ORM nulls references itself before a delete. If another delete was first, they stay that one's doing.
-        let missed = self.rows.values().filter(|it| it.row().is_none());
-        let missed = BTreeSet::from_iter(missed.map(|it| it.table));
+        let missed = self.tables_of_missed_deletes(part)?;
         for change in &part.changes {
             let RowChange::Update { table, values, .. } = change else {
                 continue;
@@ -148,6 +147,24 @@ impl RowMerge<'_> {
             reasserted.clear();
         }
         Ok(reasserted)
+    }
+
+    /// The tables in which a delete of the part finds no row.
+    fn tables_of_missed_deletes(&self, part: &OpenedPart) -> Result<BTreeSet<TableId>> {
+        let is_missing = |edit: &&RowEdit| edit.row().is_none();
+        let missing = self.rows.values().filter(is_missing);
+        let tables = BTreeSet::from_iter(missing.map(|it| it.table));
+        if tables.is_empty() || !self.fold.rules()?.only_repeated_deletes_spare_references {
+            return Ok(tables);
+        }
+        // An update that finds no row leaves the same empty edit as a delete does.
+        let deletes = (part.changes.iter()).filter(|it| matches!(it, RowChange::Delete { .. }));
+        let edits = deletes.filter_map(|change| {
+            let (table, like) =
+                (self.fold.tables).row_changed_by(self.audience, self.fold.position, change)?;
+            self.rows.get(&Key::primary(table, &like))
+        });
+        Ok(edits.filter(is_missing).map(|it| it.table).collect())
     }
 }
 

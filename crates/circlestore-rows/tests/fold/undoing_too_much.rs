@@ -80,6 +80,25 @@ fn an_undo_leaves_a_reference_that_has_been_cleared_since_or_is_a_new_rows() {
 }
 
 #[test]
+fn a_late_write_that_clears_a_reference_yields_to_an_undo_only_if_it_repeats_the_delete() {
+    let cases = [("UPDATE ward SET name = 'East'", "null"), (DELETE, "w")];
+    for (sql, expected) in cases {
+        let mut device = Device::new(
+            "CREATE TABLE ward (id TEXT PRIMARY KEY, name TEXT);
+             CREATE TABLE nurse (id TEXT PRIMARY KEY, ward TEXT REFERENCES ward ON DELETE SET NULL)",
+            &[],
+        );
+        device
+            .write("INSERT INTO ward VALUES ('w', 'West'); INSERT INTO nurse VALUES ('Ada', 'w')");
+        let late = device.make(&format!("UPDATE nurse SET ward = NULL; {sql}"));
+        let delete = device.write(DELETE);
+        assert_eq!(device.loss(&late), None);
+        assert_eq!(device.undo(&delete, BEN).1, 0);
+        assert_eq!(device.read("SELECT ward FROM nurse"), [expected], "{sql}");
+    }
+}
+
+#[test]
 fn a_row_that_has_been_deleted_and_brought_back_gets_its_reference_back_too() {
     let [mut member, _] = publisher_and_loader();
     let deletes = [DELETE, REPLACING[0]].map(|sql| member.write(sql));
