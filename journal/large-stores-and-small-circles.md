@@ -50,6 +50,38 @@ The profiles are flat. `memmove` has 6 to 8%, the allocator about 13% in all, an
 | Each batch of 256 pages copied the page file's map of uncommitted pages, and dropped it. | 2%, and the allocator's part |
 | The hash of the reference history, as above. It exists only for the install's last commits. | not told apart from other hashing |
 
+## What each change gains
+
+`workloads/leave_and_join.py`, with 60,000 tasks: one `sync` that leaves a small circle and joins another. The changes were made in this order.
+
+| change | before | after | how |
+| --- | --- | --- | --- |
+| Zeroing, in a folder with no key | 1.12 s of processor time, 556 MB written | 0.075 s, 0.7 MB. The first purge writes 14.5 MB. | 1.9 million visits before. 1.2 million after, in a development build. |
+| The merge, in a folder with a key | 4.43 s of processor time, 134 MB | 0.55 s, 134 MB | 1.2 million visits, in development builds |
+| Hashing only the history's head | | | Not timed alone. A purge now makes no copy at these sizes. A test counts the pages that it reads. |
+
+## Timed
+
+Three alternating runs of 064a63d9 and e0804671, without link-time optimisation, so all that lies between them counts. The four groups ran side by side on their own cores of 32. The host was short of processors during the last run of the first commit, and the last two of the second.
+Every run checked its rows. The first two groups kept their files in memory.
+
+| | 064a63d9 | e0804671 |
+| --- | --- | --- |
+| **`churn`**: 100,000 visits, 38,000 tasks, 1,500 devices of which 6 are full, 12,000 changes an hour | | |
+| visible p99 of the store's writes, ms | 297; 259; 477 | 18; 34; 24 |
+| a full device's slowest load of a circle, ms | 731; 844; 2,134 | 196; 530; 257 |
+| **`leave_and_join.py --visits 1000000`** | | |
+| leave and join with no key, s | 0.47; 0.64; 0.66 | 0.06; 0.09; 0.07 |
+| the same with a key, s | 1.50; 1.70; 2.39 | 0.68; 0.80; 0.73 |
+| install with no key, s | 10.7; 10.9; 15.6 | 6.6; 11.3; 11.1 |
+| install with a key, s | 13.8; 13.8; 20.9 | 7.9; 12.7; 12.2 |
+| **`./run phone`**: 399,000 realistic rows | | |
+| a first install, s | 10.1; 9.7; 12.6 | 9.2; 9.4; 11.1 |
+| a night, s | 2.41; 2.55; 3.36 | **3.04; 2.90; 4.05** |
+| **the same, joining 40,000 rows**, s | 0.62; 0.65; 1.02 | **0.81; 0.71; 1.36** |
+
+**A night and a join are slower than at 064a63d9**, by 9 to 33% in each pair. They download 15% more, and wake their threads three to five times as often. That was not traced. `churn` was not run again at 2 million rows.
+
 ## What was profiled, and left
 
 - **A replay of 2 million rows** reads about 20 kB and writes 11 for each row in its first third, since two indexes of 100 MB get their entries at random. Moving and summing pages is about a third of its time. Only a load can sort them first.
