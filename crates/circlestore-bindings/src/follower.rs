@@ -311,6 +311,9 @@ impl Follower {
         self.link = ConnectionPhase::Revoked;
         self.actions.push(HostAction::HangUp);
         self.answer_as_revoked();
+        if let Err(error) = self.syncer.require_handovers_delivered() {
+            (self.tell)(Notice::disconnected(error.into()));
+        }
         (self.tell)(Connection::Offline.into());
     }
 

@@ -72,6 +72,9 @@ pub fn run(
     if let Some((name, message)) = printer.trouble.filter(|_| has_ended && !status.revoked) {
         return Err(Error::InFollower { name, message }.into());
     }
+    if status.revoked {
+        device.require_handovers_delivered()?;
+    }
     let why = if status.revoked {
         "This device has been revoked. "
     } else {

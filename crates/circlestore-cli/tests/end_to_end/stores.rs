@@ -154,6 +154,10 @@ fn a_sync_fails_until_a_relay_has_taken_its_handover() {
         let error = ben.error(&["sync"]);
         // A member's notice of the rejection is refused too.
         assert!(error == "RelayUnreachable" || !is_revoked && error == "StoreSuspended");
+        if is_revoked {
+            let followed = ben.run(&["sync", "--follow"]);
+            assert!(!followed.status.success(), "{followed:#?}");
+        }
         stores("reinstate");
         eventually("it is taken", || ben.run(&["sync"]).status.success());
         ada.sync();

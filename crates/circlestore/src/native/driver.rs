@@ -144,7 +144,7 @@ async fn follow(device: &Device, folder: &Folder) -> Result<()> {
     while !device.wipe_traces() {
         sleep(PAUSE_IN_A_LAST_PURGE).await;
     }
-    Ok(())
+    device.require_handovers_delivered()
 }
 
 impl<'a> Driver<'a> {
