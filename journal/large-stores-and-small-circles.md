@@ -6,7 +6,7 @@ Unless they say otherwise, the figures come from single runs without link-time o
 
 ## The slowest load waited behind a purge
 
-`churn` with three full devices showed it again, at 96 s. Two of them kept making copies of their 780 MB files, one for each circle that they left. Three things added up.
+`churn` with three full devices showed it again, at 96 s. Two of them kept making copies of their 780 MB files, one for each circle that they left. That run, on an overloaded machine, also reported 1,914 violations. Those that were read were writes still unfinished at its end. Three things added up.
 
 1. **A purge wrote `task` again.** That table holds circles' rows and 38,000 of the store's. Up to 48,000 rows this ran in place, and held up the app and the fold. That is the likely cause of the 0.74 s.
 2. **Beyond that it copied the whole database,** so as not to hold up the app. A circle that is joined meanwhile waits for the copy, since there is only one.
