@@ -213,6 +213,7 @@ That for known-42 holds for its own history, once it rests on P131 in place of P
 
 **Changed tests.** Running the simulation's sweeps on several threads, and keeping some suites' files in memory, makes none looser. The test of staff ids is stricter.
 The story of shared files is looser in one case, rightly: whoever has failed to share a file may list it as `unshared`, with none of its bytes, as P165 requires. That of late writes now follows a value through a swap of columns, and still allows one result for each order.
+The simulation lets a copy's documented wait of 20 s pass before its last checks, and its model requires more references to return with an undo. The relay's test device sends a write again after `Busy`, as a real one does.
 
 **The promise check,** always with `--strict`:
 
@@ -224,9 +225,11 @@ The story of shared files is looser in one case, rightly: whoever has failed to 
 | 12a915b4, `--mirror` | embedded | 507 | 5, 103 | P45's exception arose once, as `NoVerdict`. P154 failed by the check's own mistake: it took a new field of the directory's output for a change. |
 | 12a915b4, `--trimmed` | embedded | 1,025 | 5, 137 | Nothing was broken. |
 | 12a915b4 | cluster | 1,782 | 15, 206 | **P246 was broken,** and P248's step failed with it. P45's exception arose 19 times. |
+| the first fix of that | embedded | 751 | 4, 106 | Nothing was broken. |
 
 **A sync succeeded without its hand-over (known-58).** All nine servers were killed, and the relays came back before PostgreSQL had a primary. A revoked device then connected, and was told to hand over later.
-It pauses for a minute at that answer, and its sync does not wait. So the sync succeeded with nothing `pending`, and no manager had the writes. Her outbox kept them, and said that the hand-over was `pending`.
-A device that goes on following tries again, but a revoked one has little reason to. The sync should wait for the relay, or fail by name. A suspended store gives the same answer, which is how the script stages it.
+It paused for a minute at that answer, and its sync did not wait. So the sync succeeded with nothing `pending`, and no manager had the writes. Her outbox kept them, and said that the hand-over was `pending`.
+A suspended store gives the same answer, which is how the tests stage it. Such a sync now fails as `RelayUnreachable`. That caused no needless failure in the 75 earlier scenes of hand-overs, or in 27 new runs.
+The first fix missed a revoked device that only follows: it stopped without a word, and never tried again. It now reports the same error. It does not try again by itself.
 
 **Not attacked:** sign-in through an SDK, in a browser or over TLS, and with a dishonest service. Nor were the changes for 600,000 devices at a size at which they act.
