@@ -56,7 +56,9 @@ fn a_seed_replays_byte_for_byte_in_another_process_and_with_a_trace() {
 /// them off those paths.
 #[test]
 fn seeds_that_once_failed_hold() {
-    for seed in [58_212, 54_095, 340, 443, 782, 878, 2_100_027, 3_000_206] {
+    for seed in [
+        58_212, 54_095, 340, 443, 782, 878, 2_100_027, 3_000_206, 3_000_502, 3_001_841,
+    ] {
         let program = env!("CARGO_BIN_EXE_circlestore-sim").into();
         let summary = Sweep {
             program,

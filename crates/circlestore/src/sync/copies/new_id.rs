@@ -134,8 +134,7 @@ fn take_identity(batch: &mut Batch<'_>, successor: &Successor, enrolled: Positio
     batch.identity = successor.identity().into();
     batch.session.end(EndReason::NewIdentity);
     // The copy holds its circles in the old id's periods, so it would pass over their parts in the kept blocks.
-    let staged = batch.sync_state.staged.as_ref();
-    if batch.sync_state.is_followed && staged.is_some_and(|it| !it.is_empty()) {
+    if batch.sync_state.is_followed {
         transfers::abandon_staging(batch)?;
     }
     tracing::info!(%original, %device, "this device has taken its new id");
