@@ -222,6 +222,7 @@ A page is written at the time and then left as it is, so older ones use words an
 | [Independent testing of format 8](independent-testing.md) | current |
 | [Review of changed tests](review-of-changed-tests.md) | current |
 | [What the checks excuse](excuses-of-the-checks.md) | current |
+| [What new seeds of the simulation found](new-seeds.md) | current |
 | [The promise check, and keys that pass](promise-check-of-passed-keys.md) | replaced by [checking-row-identity](checking-row-identity.md) |
 | [Checking that a write reaches the row that its author meant](checking-row-identity.md) | current |
 | [The whole size on one machine](the-whole-size-on-one-machine.md) | current |
