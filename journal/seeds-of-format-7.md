@@ -19,3 +19,7 @@ That makes each such change pay for older bugs.
 
 Seed 271 at d97beadf was one of those. A relay had forgotten a receipt, so a device counted its own writes ahead of a state that it then loaded, and an applied write stayed `saved` with `NoVerdict`.
 The device now keeps the total after each write that it counts early. With that change alone the seed holds at d97beadf. Only a unit test of the totals guards it, and no scene.
+
+Seed 3001212 at 9a6cbfc1 is open, and breaks P24. A restore lost a write that its author no longer kept, so her outbox rejected it as `RelayRolledBack` and forgot its place.
+A later restore brought it back inside a checkpoint. It applied, and stayed `rejected`. A device corrects that if it folds the write from the log, or if it still keeps the write.
+A fix needs a lasting record by which the device can look for such a write in a checkpoint's hash chain. `restored_outboxes.rs` has it as an expected failure.

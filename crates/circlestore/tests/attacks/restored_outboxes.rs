@@ -5,7 +5,7 @@ use circlestore_protocol::message::ToDevice;
 
 use crate::{
     backups::outcome,
-    restores::{TAKE, with_team},
+    restores::{TAKE, restore, with_team},
     resuming::{LEFT, NOTES, VOIDED, note, resume, settle, stock, texts, try_sync, write},
     stage::{Stage, column, run},
 };
@@ -225,4 +225,34 @@ fn a_write_that_was_rejected_after_one_loss_neither_applies_nor_passes_for_appli
         assert_eq!(cleo.outbox_item(retried).unwrap(), None);
         assert_eq!(texts(&ben, NOTES), ["retried"]);
     }
+}
+
+// A known issue. A device looks no more for such a write once it has rejected it, so it misses one that a checkpoint has.
+#[test]
+#[should_panic(expected = "it has applied, and stays rejected")]
+fn a_write_that_is_no_longer_kept_does_not_stay_rejected_once_a_newer_backup_brings_it_back() {
+    let (mut stage, [ada, ben, _], _) = with_team();
+    let laptop = stage.link(&ada);
+    stage.sync(&[&laptop, &ada]);
+    let older = stage.engine.backup();
+    run(&laptop, &stock("masks"));
+    stage.sync(&[&laptop]);
+    let take = write(&ben, TAKE);
+    stage.sync(&[&ben, &ada]);
+    let_the_retention_pass(&mut stage, &ben);
+    // The newer backup has the write only in its source's checkpoint.
+    resume(&mut stage, &older, &[]);
+    let newer = stage.engine.backup();
+    restore(&mut stage, &older);
+    laptop.restart_store().unwrap();
+    try_sync(&mut stage, &[&laptop, &ben, &ben]);
+    assert_eq!(outcome(&ben, take), "rejected RelayRolledBack");
+
+    resume(&mut stage, &newer, &[]);
+    settle(&mut stage, &[&ben, &ada]);
+    assert_eq!(column(&ada, LEFT), [Value::from(9)]);
+    assert!(
+        !outcome(&ben, take).starts_with("rejected"),
+        "it has applied, and stays rejected"
+    );
 }
